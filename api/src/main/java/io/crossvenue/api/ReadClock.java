@@ -4,6 +4,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Timing;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -32,6 +33,7 @@ public final class ReadClock {
     private final Deque<Stall> stalls = new ArrayDeque<>();
 
     private Stall freeze;
+    private long stallsSeen;
     private long ticks;
     /** The last tick, or the end of a later stall. */
     private long awakeNs;
@@ -46,7 +48,12 @@ public final class ReadClock {
      *
      * @param resent they are a connection's first since the machine may have been frozen, so even the kernel may have got them late
      */
-    public record Span(long earliestNs, long latestNs, boolean resent) {}
+    public record Span(long earliestNs, long latestNs, boolean resent) {
+        /** Whether the bytes may have waited for the router. */
+        public boolean heldAt(long readNs) {
+            return readNs - earliestNs >= STALL_NS;
+        }
+    }
 
     /** @param clockMicros the cluster's clock */
     public ReadClock(Loop loop, LongSupplier clockMicros, RandomGenerator random) {
@@ -85,6 +92,7 @@ public final class ReadClock {
             return;
         }
         awakeNs = nowNs;
+        stallsSeen++;
         // Bytes that came just before the last tick may have missed that turn's look at the sockets.
         stalls.addLast(new Stall(tickBeforeNs, nowNs, nowNs + Math.min(lengthNs, DRAIN_MAX_NS), ticks + DRAIN_TICKS));
         if (lengthNs >= FROZEN_NS) {
@@ -94,6 +102,8 @@ public final class ReadClock {
 
     /** One connection. Its requests are ordered by their places on it, whatever the clocks say. */
     public final class Line {
+        private final long openedNs;
+        private final long stallsBefore;
         private final long source = random.nextLong() >>> 1 | 1;
         /** While what it reads counts as resent, this stays at the first such read. */
         private long heardNs = loop.nowNs();
@@ -101,7 +111,26 @@ public final class ReadClock {
         private boolean resent;
         private long requests;
 
-        private Line() {}
+        private Line() {
+            openedNs = draining() ? stalls.getFirst().fromNs : loop.nowNs();
+            stallsBefore = stallsSeen - stalls.size();
+        }
+
+        /** Whether the thread has just stalled, so that bytes may be waiting unread. */
+        public boolean draining() {
+            noteStall(loop.nowNs());
+            return !stalls.isEmpty();
+        }
+
+        /** The earliest that the connection can have reached this machine, if the thread has stalled since then. */
+        public OptionalLong heldSinceOpening() {
+            return stallsSeen > stallsBefore ? OptionalLong.of(openedNs) : OptionalLong.empty();
+        }
+
+        /** For a request whose client could send the last byte only once the router had read what came at this time. */
+        public Timing next(Span span, long begunNs) {
+            return next(span).begunAt(clockMicros.getAsLong() - (loop.nowNs() - begunNs) / 1_000);
+        }
 
         /** For the next request, which has been read in this turn of the loop. */
         public Timing next() {

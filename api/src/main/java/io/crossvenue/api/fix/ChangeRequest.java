@@ -15,12 +15,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param date when it was first sent, as far as the message tells
  */
-record ChangeRequest(SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date) {
+record ChangeRequest(
+        SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date, long arrivedMicros) {
     /** More than two routers' readings of the cluster's clock differ by. */
     static final long CLOCKS_MICROS = 100_000;
 
     Origin origin() {
         return message.origin();
+    }
+
+    /** A message that seems old may instead come from a clock that has been set back, so its date runs up to its arrival. */
+    ChangeDate timed() {
+        return origin().replayed()
+                ? date
+                : new ChangeDate(date.earliestMicros(), arrivedMicros, date.source(), date.sequence());
     }
 
     /** A ClOrdID that named no order can be given to one later, and a replay must not reach that order. */

@@ -63,7 +63,7 @@ final class Replacement {
             refuse(reported, refusal);
             return;
         }
-        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0);
+        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, origin.copiesStaleAtMicros());
         sessionContext
                 .calls()
                 .change(
@@ -102,10 +102,10 @@ final class Replacement {
         return Math.min(origin.copiesStaleAtMicros(), validUntil == null ? Long.MAX_VALUE : validUntil);
     }
 
-    /** Clocks need not decide if it names the order's last amendment, or if it has come straight after that was saved. */
+    /** Clocks need not decide if it names the order's last amendment, or if it has surely not been held up. */
     private ChangeDate dateAfter(Order order) {
-        ChangeDate date = request.date();
-        boolean prompt = sessionContext.front().clockMicros() - date.latestMicros() < ChangeRequest.CLOCKS_MICROS;
+        ChangeDate date = request.timed();
+        boolean prompt = sessionContext.front().clockMicros() - date.earliestMicros() < ChangeRequest.CLOCKS_MICROS;
         return prompt || message.target().clOrdId().equals(ResentReplacements.lastIdOf(order))
                 ? date.noEarlierThan(order.amendedAt().latestMicros())
                 : date;

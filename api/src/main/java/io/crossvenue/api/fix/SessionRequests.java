@@ -143,8 +143,8 @@ final class SessionRequests {
         long sentMicros = message.origin().firstSentMicros();
         ChangeDate date = new ChangeDate(
                 clock.earliestAt(sentMicros), clock.latestAt(sentMicros), connection >>> 1 | 1, ++changes);
-        return new ChangeRequest(
-                sessionContext, message, date.noLaterThan(sessionContext.front().clockMicros()));
+        long nowMicros = sessionContext.front().clockMicros();
+        return new ChangeRequest(sessionContext, message, date.noLaterThan(nowMicros), nowMicros);
     }
 
     private CompletableFuture<Subject> trace(OrderTarget target) {

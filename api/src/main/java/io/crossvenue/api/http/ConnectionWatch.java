@@ -91,7 +91,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
 
     /** Of the request whose last byte has just been passed on. */
     Timing timing() {
-        return line.next(feed.span());
+        return feed.timing(line);
     }
 
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */
@@ -183,7 +183,8 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** One slow timer for each connection costs less than one for each request. */
     private void check() {
         timer = loop.schedule(patience.first.toNanos() / 2, this::check);
-        if (waiting && loop.nowNs() - deadlineNs >= 0) {
+        // After a stall, what the client sent in time may not have been read yet.
+        if (waiting && loop.nowNs() - deadlineNs >= 0 && !line.draining()) {
             if (feed.gone()) {
                 PendingConnections.drop(channel);
             } else {

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.real.PendingConnections;
+import io.crossvenue.router.call.Timing;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -26,6 +27,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -33,6 +35,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +60,10 @@ final class RequestFeed {
     /** Of the message that was passed on last. */
     private ReadClock.@Nullable Span passed;
 
+    /** Since when part of the request that is being passed on had waited, if any did. */
+    private OptionalLong heldNs = OptionalLong.empty();
+
+    private boolean first = true;
     /** Those that the decoder has taken since it last gave anything. */
     private int undecodedLines;
 
@@ -81,6 +88,9 @@ final class RequestFeed {
         void gone();
     }
 
+    /** In place of a message: the request that is being read has waited for the router. */
+    private static final Object HELD = new Object();
+
     private record Decoded(Object message, ReadClock.Span span) {}
 
     RequestFeed(Channel channel, UnreadInput input, Listener listener) {
@@ -101,8 +111,12 @@ final class RequestFeed {
     }
 
     /** When the request that has just been passed on came. */
-    ReadClock.Span span() {
-        return Objects.requireNonNull(passed);
+    Timing timing(ReadClock.Line line) {
+        // A client sends nothing until the router has done its part of the handshake.
+        OptionalLong begunNs =
+                first && channel.pipeline().get(SslHandler.class) != null ? line.heldSinceOpening() : heldNs;
+        ReadClock.Span span = Objects.requireNonNull(passed);
+        return begunNs.isPresent() ? line.next(span, begunNs.getAsLong()) : line.next(span);
     }
 
     boolean gone() {
@@ -154,11 +168,19 @@ final class RequestFeed {
     /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
     private boolean step(ChannelHandlerContext decoder) {
         Decoded next = decoded.pollFirst();
-        if (next != null) {
+        if (next != null && next.message.equals(HELD)) {
+            heldNs = OptionalLong.of(heldNs.orElse(next.span.earliestNs()));
+            return true;
+        } else if (next != null) {
+
             answering |= next.message instanceof HttpRequest;
             inBody = !(next.message instanceof LastHttpContent);
             passed = next.span;
             Objects.requireNonNull(messages.context).fireChannelRead(next.message);
+            if (next.message instanceof LastHttpContent) {
+                first = false;
+                heldNs = OptionalLong.empty();
+            }
             return true;
         }
         UnreadInput.Slice slice = input.next();
@@ -176,6 +198,9 @@ final class RequestFeed {
             decoded.addLast(new Decoded(decoded.removeLast().message, slice.end()));
         } else if (undecodedLines > HEADER_LINES_MAX) {
             refuseHeaders(slice.span());
+        }
+        if (slice.endsHeldBurst() && (decoded.isEmpty() || !(decoded.getLast().message instanceof LastHttpContent))) {
+            decoded.addLast(new Decoded(HELD, slice.end()));
         }
         return true;
     }

@@ -26,6 +26,8 @@ final class UnreadInput {
     private static final int AHEAD_BYTES_MAX = 256 << 10;
     /** Once a client has hung up, Netty reads all that it sent. Past this, what the budget has no room for is dropped. */
     private static final int UNCHARGED_BYTES_MAX = 48 << 10;
+    /** Pays for all who hang up before their key has been read. No trader has this name. */
+    private static final String KEYLESS = " ";
     /** Netty reads a socket up to 16 times in a turn, so it has emptied one that gave less than this. */
     private static final int BURST_BYTES_MAX = 64 << 10;
     /** Decoded requests take many times the room of their bytes, so little is decoded at once. */
@@ -56,14 +58,16 @@ final class UnreadInput {
      * Some bytes to decode, which the caller must release.
      *
      * @param end if they are the last that had come, the kernel's word on when; else as {@code span}
+     * @param endsHeldBurst they are the last that had come, and they waited for the router
      */
-    record Slice(ByteBuf bytes, ReadClock.Span span, ReadClock.Span end) {}
+    record Slice(ByteBuf bytes, ReadClock.Span span, ReadClock.Span end, boolean endsHeldBurst) {}
 
     private static final class Chunk {
         final ByteBuf bytes;
         final int size;
         final ReadClock.Span span;
         ReadClock.Span end;
+        boolean endsHeldBurst;
         /** Empty if it is not charged. */
         String chargedTo = "";
 
@@ -88,8 +92,9 @@ final class UnreadInput {
         burstBytes += bytes.readableBytes();
         Chunk chunk = new Chunk(bytes, spanOfRead());
         boolean needsCharge = !cut && unchargedBytes > FREE_BYTES;
-        if (needsCharge && !owner.get().isEmpty() && budget.charge(owner.get(), chunk.size)) {
-            chunk.chargedTo = owner.get();
+        String payer = owner.get().isEmpty() && unchargedBytes > UNCHARGED_BYTES_MAX ? KEYLESS : owner.get();
+        if (needsCharge && !payer.isEmpty() && budget.charge(payer, chunk.size)) {
+            chunk.chargedTo = payer;
         } else if (cut || unchargedBytes > UNCHARGED_BYTES_MAX) {
             cut();
             bytes.release();
@@ -117,6 +122,7 @@ final class UnreadInput {
             last.end = exact && channel instanceof EpollSocketChannel
                     ? new ReadClock.Span(cameNs, cameNs, false)
                     : new ReadClock.Span(Math.min(last.span.earliestNs(), cameNs), cameNs, last.span.resent());
+            last.endsHeldBurst = last.end.heldAt(loop.nowNs());
         }
         burstBytes = 0;
     }
@@ -130,15 +136,16 @@ final class UnreadInput {
         int most = owner.get().isEmpty() ? KEYLESS_SLICE_BYTES : SLICE_BYTES;
         ByteBuf slice = first.bytes.readRetainedSlice(Math.min(most, first.bytes.readableBytes()));
         if (first.bytes.isReadable()) {
-            return new Slice(slice, first.span, first.span);
+            return new Slice(slice, first.span, first.span, false);
         }
         release(chunks.removeFirst());
-        if (paused && chunks.isEmpty()) {
+        // Reading a socket whose input has ended would close it under this last slice.
+        if (paused && chunks.isEmpty() && !cut) {
             paused = false;
             resumedNs = loop.nowNs();
             channel.config().setAutoRead(true);
         }
-        return new Slice(slice, first.span, first.end);
+        return new Slice(slice, first.span, first.end, first.endsHeldBurst);
     }
 
     boolean isEmpty() {

@@ -88,6 +88,44 @@ class RequestOrderTest {
     }
 
     @Test
+    void aHeldReplacementThatCountsWholeSecondsUndoesNoLaterOne() {
+        alice.wholeSeconds = true;
+        bench.pass(200);
+        enterAndReplace();
+        String held = RawTrader.frame(alice.body("G", replace("g1", "41=g0", 500)));
+        bench.world.runFor(Duration.ofMillis(300));
+        bench.logOn("alice").send("G", replace("g2", "41=g0", 50));
+        alice.write(held);
+
+        assertThat(alice.heard(35, 11)).endsWith("35=9 11=g1");
+        assertThat(size()).isEqualTo(50);
+    }
+
+    @Test
+    void aReplacementFromAClockThatWasSetBackIsNotUndoneByAnOlderOne() {
+        enterAndReplace();
+        bench.pass(5);
+        RawTrader other = bench.logOn("alice");
+        String held = RawTrader.frame(other.body("G", replace("g1", "41=a", 500)));
+        bench.pass(1);
+        alice.clockOffsetSec = -2;
+        alice.send("G", replace("g2", "41=g0", 50));
+        other.write(held);
+
+        assertThat(other.heard(35, 11)).endsWith("35=9 11=g1");
+        assertThat(size()).isEqualTo(50);
+    }
+
+    @Test
+    void aLaterReplacementWithADeadlineMayTakeANameThatWasCalledUnknown() {
+        enterAndReplace();
+        alice.send("H", "11=g1|55=RAIN|54=1");
+        alice.send("G", replace("g1", "41=g0", 50) + "|62=" + alice.time(10));
+
+        assertThat(alice.heard(11, 150)).containsExactly("11=g1 150=I", "11=g1 150=5");
+    }
+
+    @Test
     void aReplacementThatWasRefusedStaysRefusedWhenAnEarlierCopyTurnsUp() {
         enterAndReplace();
         cluster.holdNextChange();

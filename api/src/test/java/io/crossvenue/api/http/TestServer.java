@@ -7,6 +7,8 @@ import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.Membership;
@@ -54,9 +56,13 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     TestServer(Capacity capacity) {
+        this(capacity, null);
+    }
+
+    TestServer(Capacity capacity, Tls tls) {
         api = new HttpApi(
                 new Address("127.0.0.1", 0),
-                null,
+                tls == null ? null : host.newTlsPort(tls),
                 1,
                 new HttpApi.Parts(loop -> new ApiThread(host.adopt(loop), front), this, capacity, metrics));
         api.open();
@@ -93,13 +99,21 @@ final class TestServer implements LocalRouter, AutoCloseable {
         Socket socket = new Socket();
         socket.setReceiveBufferSize(4_096);
         socket.setSoTimeout(30_000);
-        socket.connect(new InetSocketAddress(InetAddress.getLoopbackAddress(), port()));
+        socket.connect(address());
         socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
         return socket;
     }
 
+    InetSocketAddress address() {
+        return new InetSocketAddress(InetAddress.getLoopbackAddress(), port());
+    }
+
+    Loop loop() {
+        return api.apiThreads().get(0).loop();
+    }
+
     void onLoop(Runnable task) {
-        CompletableFuture.runAsync(task, api.apiThreads().get(0).loop()).join();
+        CompletableFuture.runAsync(task, loop()).join();
     }
 
     @Override

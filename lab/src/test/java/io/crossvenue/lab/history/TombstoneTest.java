@@ -126,7 +126,7 @@ class TombstoneTest {
 
     private Timing sentOverFix() {
         long nowMicros = routers.world.wallMicros();
-        return new Timing(ChangeDate.at(nowMicros), nowMicros + 120_000_000, true, 0);
+        return new Timing(ChangeDate.at(nowMicros), nowMicros + 120_000_000, true, 0, nowMicros + 120_000_000);
     }
 
     private Kind lateCopy() {

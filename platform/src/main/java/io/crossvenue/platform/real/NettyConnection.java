@@ -37,6 +37,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         this.channel = channel;
         this.loop = loop;
         this.handler = handler;
+        // A write that meets a reset must not close the socket on what it has received. Reading finds the end.
+        channel.config().setAutoClose(false);
     }
 
     @Override

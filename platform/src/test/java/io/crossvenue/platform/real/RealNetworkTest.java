@@ -10,7 +10,9 @@ import io.crossvenue.platform.Network;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.SplittableRandom;
@@ -74,6 +76,31 @@ class RealNetworkTest {
         assertThat(Arrays.mismatch(first.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(Arrays.mismatch(sender.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(first.closed).isNotDone();
+    }
+
+    @Test
+    void whatArrivedBeforeAResetIsHeardEvenIfAWriteMeetsTheResetFirst() throws Exception {
+        RecordingHandler reader = new RecordingHandler();
+        Address address = network.listen(server, ANY_PORT, () -> reader).address();
+        Socket socket = new Socket(address.host(), address.port());
+        Connection accepted = reader.opened.get();
+
+        CompletableFuture.runAsync(
+                        () -> {
+                            try (socket) {
+                                socket.getOutputStream().write(payload, 0, 1_000);
+                                socket.setSoLinger(true, 0);
+                            } catch (IOException e) {
+                                throw new UncheckedIOException(e);
+                            }
+                            accepted.send(ByteBuffer.allocate(1));
+                            accepted.flush();
+                        },
+                        server)
+                .get();
+
+        reader.closed.get();
+        assertThat(reader.bytes.size()).isEqualTo(1_000);
     }
 
     @Test

@@ -82,11 +82,14 @@ final class CallFormat {
 
     private static void timing(ByteWriter out, Timing timing) {
         RequestFormat.date(out, timing.date());
-        out.number(timing.lapsesMicros()).flag(timing.fixed()).number(timing.seenRevision());
+        out.number(timing.lapsesMicros())
+                .flag(timing.fixed())
+                .number(timing.seenRevision())
+                .number(timing.copyStaleMicros());
     }
 
     private static Timing timing(ByteReader in) {
-        return new Timing(RequestFormat.date(in), in.number(), in.flag(), in.intNumber());
+        return new Timing(RequestFormat.date(in), in.number(), in.flag(), in.intNumber(), in.number());
     }
 
     private static void ref(ByteWriter out, OrderRef ref) {

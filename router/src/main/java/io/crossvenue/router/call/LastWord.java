@@ -59,10 +59,10 @@ public record LastWord(Timing timing, long nowMicros) {
         }
     }
 
-    /** A tombstone keeps out what would lapse by its time, and the log's clock stands in for those that have gone. */
+    /** A tombstone keeps out the FIX messages that are stale by its time, and the log's clock stands in for those that have gone. */
     public void checkNotKeptOut(Ledger ledger, OrderKey amendment) {
         long keptOutMicros = Math.max(ledger.tombstones().staleAtMicros(amendment), ledger.clockMicros() - 1);
-        if (timing.fixed() && timing.lapsesMicros() != 0 && timing.lapsesMicros() <= keptOutMicros) {
+        if (timing.copyStaleMicros() != 0 && timing.copyStaleMicros() <= keptOutMicros) {
             throw new Refusal(Kind.OVERTAKEN, "a copy of this request has been refused, so it can never take effect");
         }
     }

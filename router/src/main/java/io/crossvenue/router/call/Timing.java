@@ -9,10 +9,11 @@ import io.crossvenue.core.Refusal;
  * @param lapsesMicros when it becomes too old to take effect; 0 for never. A cancel, a kill or a revocation ignores it.
  * @param fixed a repeat would have the same date, so there is no use in inviting one
  * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
+ * @param copyStaleMicros of a FIX message, for tombstones to judge it by; else 0
  */
-public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seenRevision) {
+public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seenRevision, long copyStaleMicros) {
     /** For a call that changes nothing, or that a router makes for itself. */
-    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0);
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, 0);
 
     /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
     public static final long AGE_MAX_MICROS = 3_000_000;
@@ -29,7 +30,7 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
      */
     public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
         ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
-        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0);
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, 0);
     }
 
     /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
@@ -38,32 +39,41 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
                 new ChangeDate(date.earliestMicros(), date.latestMicros(), -micros, 0).noLaterThan(micros),
                 Math.min(lapsesMicros, micros + DECIDED_AGE_MAX_MICROS),
                 micros <= date.earliestMicros(),
-                seenRevision);
+                seenRevision,
+                copyStaleMicros);
     }
 
     public boolean statesDecision() {
         return date.source() < 0;
     }
 
+    /** For a request that may have been decided on this early. It lapses no sooner, since its client was still sending it. */
+    public Timing begunAt(long micros) {
+        return with(new ChangeDate(
+                Math.min(micros, date.earliestMicros()), date.latestMicros(), date.source(), date.sequence()));
+    }
+
+    private Timing with(ChangeDate other) {
+        return new Timing(other, lapsesMicros, fixed, seenRevision, copyStaleMicros);
+    }
+
     public Timing seeing(int revision) {
-        return new Timing(date, lapsesMicros, fixed, revision);
+        return new Timing(date, lapsesMicros, fixed, revision, copyStaleMicros);
     }
 
     /** For one of a request's changes, which follow each other in the order of their indexes. */
     public Timing part(int index) {
-        ChangeDate later =
-                new ChangeDate(date.earliestMicros(), date.latestMicros(), date.source(), date.sequence() + index);
-        return new Timing(later, lapsesMicros, fixed, seenRevision);
+        return with(new ChangeDate(date.earliestMicros(), date.latestMicros(), date.source(), date.sequence() + index));
     }
 
     /** For the rest of a job that was begun in time. */
     public Timing ageless() {
-        return new Timing(date, 0, fixed, seenRevision);
+        return new Timing(date, 0, fixed, seenRevision, copyStaleMicros);
     }
 
     /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
     public Timing forGood() {
-        return new Timing(date, 0, true, seenRevision);
+        return new Timing(date, 0, true, seenRevision, copyStaleMicros);
     }
 
     public void requireInTime(long nowMicros) {

@@ -1,0 +1,143 @@
+package io.crossvenue.api.http;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.TestServer.ORDER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.config.ClusterInit;
+import io.crossvenue.config.RouterConfig;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.platform.Tls;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Requests that reach a router's machine while its API thread stands still. */
+@Timeout(60)
+class StalledRouterTest {
+    private static final String HEAD = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE
+            + "\r\nContent-Length: " + ORDER.length() + "\r\n";
+
+    @Test
+    void aRequestThatWaitedForItsTurnToSendABodyIsDatedByItsHead() throws Exception {
+        try (TestServer server = new TestServer();
+                Socket client = server.raw("")) {
+            long stalledMicros = stall(server, 200, () -> write(client, HEAD + "Expect: 100-continue\r\n\r\n"));
+            assertThat(new BufferedReader(new InputStreamReader(client.getInputStream(), US_ASCII)).readLine())
+                    .contains("100");
+            write(client, ORDER);
+
+            assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
+
+            write(client, HEAD + "\r\n" + ORDER);
+            assertThat(server.front.timings.take().date().latestMicros()).isGreaterThan(stalledMicros);
+        }
+    }
+
+    @Test
+    void aRequestThatWaitedForItsHandshakeIsDatedByItsConnection(@TempDir Path folder) throws Exception {
+        RouterConfig config = RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), """
+                routers: [{peer: "127.0.0.1:1", http: "127.0.0.1:2", fix: "127.0.0.1:3", dataDir: data}]
+                venues: {alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}}
+                tls: true
+                """));
+        ClusterInit.inPlace(config);
+        Tls tls = config.httpTls(0);
+        JdkSslContext trusting = (JdkSslContext) SslContextBuilder.forClient()
+                .sslProvider(SslProvider.JDK)
+                .trustManager(config.credentials().authority().toFile())
+                .build();
+        try (TestServer server = new TestServer(Capacity.standard(1_000), tls);
+                SSLSocket client =
+                        (SSLSocket) trusting.context().getSocketFactory().createSocket()) {
+            long stalledMicros = stall(server, 200, () -> {
+                client.connect(server.address());
+                return client;
+            });
+            write(client, HEAD + "\r\n" + ORDER);
+
+            assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
+        }
+    }
+
+    @Test
+    void aCancelThatCameInTimeIsReadThoughItsConnectionsDeadlineHasPassed() throws Exception {
+        Duration first = Duration.ofSeconds(3);
+        Capacity.Pool places = new Capacity.Pool("calls", 1, 1);
+        try (TestServer server = new TestServer(
+                        new Capacity(100, new ConnectionWatch.Patience(first, first, first), places, places, places));
+                Socket client = server.raw("")) {
+            assertThat(server.get("/v1/health", null).statusCode()).isEqualTo(200);
+            stallInTimer(server, first.toMillis() + 200, () -> write(client, cancel(7)));
+
+            assertThat(server.front.cancelled.take()).isEqualTo(new OrderRef.ById("K7"));
+        }
+    }
+
+    @Test
+    void cancelsBehindAKeylessRequestOutliveTheirConnection() throws Exception {
+        StringBuilder requests = new StringBuilder("GET /v1/status HTTP/1.1\r\nHost: a\r\n\r\n");
+        int count = 0;
+        while (requests.length() < 62_000) {
+            requests.append(cancel(count++));
+        }
+        try (TestServer server = new TestServer();
+                Socket client = server.raw("")) {
+            stall(server, 200, () -> {
+                client.getOutputStream().write(requests.toString().getBytes(US_ASCII));
+                client.shutdownOutput();
+                return server;
+            });
+
+            for (int n = 0; n < count; n++) {
+                assertThat(server.front.cancelled.take()).isEqualTo(new OrderRef.ById("K" + n));
+            }
+        }
+    }
+
+    /** The client acts as the stall begins. Returns a time before its end. */
+    private static long stall(TestServer server, long millis, Callable<?> client) throws Exception {
+        FutureTask<Long> stall = stalling(server, millis, client);
+        server.onLoop(stall);
+        return stall.get();
+    }
+
+    /** The same, but timers that fall due meanwhile run before the sockets are read. */
+    private static void stallInTimer(TestServer server, long millis, Callable<?> client) throws Exception {
+        FutureTask<Long> stall = stalling(server, millis, client);
+        server.loop().execute(() -> server.loop().schedule(0, stall));
+        stall.get();
+    }
+
+    private static FutureTask<Long> stalling(TestServer server, long millis, Callable<?> client) {
+        return new FutureTask<>(() -> {
+            client.call();
+            Thread.sleep(millis / 2);
+            long micros = server.front.clockMicros();
+            Thread.sleep(millis / 2);
+            return micros;
+        });
+    }
+
+    private static Socket write(Socket client, String text) throws Exception {
+        client.getOutputStream().write(text.getBytes(US_ASCII));
+        return client;
+    }
+
+    private static String cancel(int order) {
+        return "DELETE /v1/orders/K" + order + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n";
+    }
+}
