@@ -331,10 +331,14 @@ class StockEngineTest {
         assertThat(reports(11, 150)).containsExactly("11=b 150=0");
     }
 
-    @Test
-    void anOrderThatWasRejectedJustBeforeACrashIsNotEnteredByItsReplay() {
+    /** The kill cancels another order. That report comes again unless there was time to confirm it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOrderThatWasRejectedJustBeforeACrashIsNotEnteredByItsReplay(boolean confirmed) {
         kill(true);
-        bench.pass(3);
+        if (confirmed) {
+            bench.pass(3);
+        }
         long order = alice.nextOut;
         alice.send("D", "11=b|" + BUY_100);
         assertThat(alice.heard(11, 150)).endsWith("11=b 150=8");
@@ -344,7 +348,8 @@ class StockEngineTest {
         logOnAgain();
         replay(order, 1, "D", "11=b|" + BUY_100);
 
-        assertThat(reports(11, 150, 103)).containsExactly("11=b 150=8 103=8");
+        assertThat(reports(97, 11, 150, 103))
+                .isEqualTo(confirmed ? List.of("11=b 150=8 103=8") : List.of("97=Y 11=a 150=4", "11=b 150=8 103=8"));
         assertNoCopyCanEnter("b");
         bench.pass(3);
         disconnect(true);

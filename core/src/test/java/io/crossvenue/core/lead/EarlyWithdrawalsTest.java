@@ -118,7 +118,7 @@ class EarlyWithdrawalsTest {
         runUntil(expiry - SECOND);
 
         assertThat(shard.entriesWanted).isZero();
-        runUntil(expiry + 5 * SECOND);
+        runUntil(expiry + SECOND);
         assertThat(orders).allMatch(number -> shard.order(number).status() == Status.EXPIRED);
     }
 

@@ -55,6 +55,24 @@ class SharedLevelTest {
     }
 
     @Test
+    void itGetsThatSizeAlsoIfTheOthersFillIsReportedFirst() {
+        shard.a.asks(5_000, 100);
+        shard.a.asks(5_100, 100);
+        shard.buy(TimeInForce.IOC);
+        String overtaken = shard.a.child().childId();
+        Terms terms = terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
+        shard.submit(terms.with(terms.options().withWorkForMillis(0)));
+
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.a.tells(overtaken, ChildState.CANCELLED);
+        shard.a.asks(5_000, 0);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_000, 5_100, 5_100);
+    }
+
+    @Test
     void aShareThatWaitsForAClaimKeepsItsFallbackFromLaterOrders() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 150);

@@ -361,7 +361,7 @@ class StandingStateTest {
         return number;
     }
 
-    /** How many orders the leader has proposed to stop, or has begun to take off their venues. */
+    /** How many orders the leader has proposed to stop, or has begun to take off their venues for an expiry. */
     private long stopping() {
         return shard.leader.ahead().orders().all().stream()
                 .filter(order -> isStopping(order.number()))
@@ -375,9 +375,10 @@ class StandingStateTest {
 
     private boolean isStopping(long number) {
         Order order = shard.leader.ahead().orders().byNumber(number);
+        long expireAtMicros = order.terms().expireAtMicros();
+        boolean expiring = expireAtMicros != 0 && expireAtMicros - shard.time.wallMicros() <= 100_000;
         return order.stop() != null
-                || isCancelling(order)
-                || order.children().get(0).settled();
+                || (expiring && (isCancelling(order) || order.children().get(0).settled()));
     }
 
     private long stopped(Stop why) {

@@ -40,10 +40,14 @@ class PlannerTest {
         Terms terms = terms(random, price, 1 + random.nextInt(60));
         boolean resting = random.nextBoolean();
 
-        long admitted = WorstFill.onTicks(ListingRules.of(venue, ListingTerms.NONE, 0), listing, terms)
-                .sizeAt(price, resting, terms.size());
+        ListingRules rules = ListingRules.of(venue, ListingTerms.NONE, 0);
 
-        assertThat(admitted).isEqualTo(largestSafe(venue, listing, terms, price, resting));
+        assertThat(new WorstFill(rules, listing, terms).sizeAt(price, resting, terms.size()))
+                .as("by the planner, for fills at any price")
+                .isEqualTo(largestSafe(venue, listing, terms, price, resting, 1));
+        assertThat(WorstFill.onTicks(rules, listing, terms).sizeAt(price, resting, terms.size()))
+                .as("by the ledger, for fills on the tick")
+                .isEqualTo(largestSafe(venue, listing, terms, price, resting, venue.tick()));
     }
 
     @Property(seed = "3", tries = 400)
@@ -79,7 +83,7 @@ class PlannerTest {
                 market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
                 // A level is taken whole, as far as the order needs it, or not at all.
                 long through = Math.min(terms.size(), costOfFirst.size() - 1 + size);
-                safe &= size == 0 || largestSafe(venue, listings.get(v), terms, price, false) >= through;
+                safe &= size == 0 || largestSafe(venue, listings.get(v), terms, price, false, 1) >= through;
                 while (safe && costOfFirst.size() <= through) {
                     costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
                             + terms.side().cost(100L * price)
@@ -121,11 +125,12 @@ class PlannerTest {
     }
 
     /** Tries every piece at every price that the child could trade at. */
-    private static long largestSafe(VenueTerms venue, Listing listing, Terms terms, int price, boolean resting) {
+    private static long largestSafe(
+            VenueTerms venue, Listing listing, Terms terms, int price, boolean resting, int apart) {
         FeeSchedule fee = venue.fee();
         for (long piece = 1; piece <= terms.size(); piece++) {
-            for (int step = 0; step * venue.tick() < 1_500; step++) {
-                int at = price - (int) terms.side().cost((long) step * venue.tick());
+            for (int step = 0; step * apart < 1_500; step++) {
+                int at = price - (int) terms.side().cost((long) step * apart);
                 int own = terms.outcome().price(at, listing.outcome());
                 boolean breaks = at > 0
                         && at < Dollars.ONE

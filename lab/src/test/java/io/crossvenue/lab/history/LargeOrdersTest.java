@@ -39,6 +39,11 @@ class LargeOrdersTest {
                 .extracting(Order::id)
                 .containsExactlyInAnyOrderElementsOf(ids);
         assertThat(streamFromTheFirstOrder()).isEqualTo(ids);
+        assertThat(List.of(
+                        routers.ask(front -> front.allFinishedOrders(0, Cursor.START, 1_000)),
+                        routers.ask(front -> front.orders(ANN.name(), false, Cursor.START, 1_000))))
+                .as("a link would carry them all at once, in pieces")
+                .allSatisfy(page -> assertThat(page.orders().size()).isBetween(1, ORDERS / 2));
     }
 
     private String fillInOnes(int n) {

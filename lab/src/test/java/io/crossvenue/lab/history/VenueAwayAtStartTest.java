@@ -139,6 +139,11 @@ class VenueAwayAtStartTest {
 
     @Test
     void theFoldersThatInitMadeWaitTooAndUseNoIdAgain() {
+        // A term that begins in an older cluster than the restored one will be.
+        routers.runFor(60_000);
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
         Order first = routers.trade("forgotten", 7);
         routers.play(new VenueEvent.Cut(600.0));
         routers.nodes.forEach(node -> node.machine.powerOff());

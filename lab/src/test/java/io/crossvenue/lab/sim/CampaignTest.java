@@ -37,6 +37,8 @@ class CampaignTest {
      *   <li>{@code VENUE_SESSION_UNSTEADY}, {@code FOREIGN_CHILD_LISTED}: No seed has a second cluster log on at a venue.
      *       Both only raise an alert. See {@code VenueSessionsTest.aSessionThatKeepsBeingDisplaced…} and
      *       {@code .aLiveChildOfAnEarlierCluster…}.
+     *   <li>{@code PLACEMENT_UNPROVEN}: It needs a restore while most other routers are silent. See
+     *       {@code MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers}.
      *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
      */

@@ -160,6 +160,7 @@ class FeedsTest {
         Held shard = new Held(1);
         venue.closed("a gap");
         world.runFor(Duration.ofMillis(60));
+        assertThat(shard.market.feed("alder").halted()).isTrue();
         venue.opened();
         turn();
         assertThat(shard.market.feed("alder").halted()).isTrue();

@@ -1,9 +1,9 @@
 package io.crossvenue.router.shard.reads;
 
 import static io.crossvenue.router.archive.Finished.version;
+import static io.crossvenue.router.shard.reads.ToldNotices.CALL;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.LedgerState;
@@ -14,29 +14,22 @@ import io.crossvenue.router.archive.Finished;
 import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.call.Call;
-import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.Caller;
-import io.crossvenue.router.call.LinkedFront;
-import io.crossvenue.router.call.MessageLink;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.World;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** The archive has nine orders. The ledger has applied only six of them, and evicted three. */
-class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
-    private static final long CALL = 1;
-
+class OrderListsTest implements OrderLists.Stored {
     private final Host host = new World(1).machine("router").start();
     private final OrderStore store = new OrderStore(new DiskTables(host.disk(), Path.of("/archive")));
     private final List<Order> orders = Finished.range(1, 9);
-    private final List<Notice> told = new ArrayList<>();
+    private final ToldNotices front = new ToldNotices();
     private final OrderLists lists;
 
     OrderListsTest() {
@@ -67,9 +60,9 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
     void aStreamIsNotToldTheEndOfAnOrderWhoseEarlierStatesItHasYetToHear() {
         Call.Follow call = new Call.Follow("T0", 0, 0);
 
-        lists.follow(caller(call), call);
+        lists.follow(front.caller(call), call);
 
-        assertThat(told)
+        assertThat(front.told)
                 .containsExactly(new Notice.Changes(CALL, List.of(orders.get(2), orders.get(5)), version(6), false));
     }
 
@@ -77,53 +70,22 @@ class OrderListsTest implements OrderLists.Stored, MessageLink<Notice> {
     void aLaterPageOfAnOpeningHasNoStoredOrderThatEndedBeforeIt() {
         Call.Follow call = new Call.Follow("T0", 0, version(3));
 
-        lists.follow(caller(call), call);
+        lists.follow(front.caller(call), call);
 
-        assertThat(told).containsExactly(new Notice.Changes(CALL, List.of(orders.get(5)), version(6), false));
+        assertThat(front.told).containsExactly(new Notice.Changes(CALL, List.of(orders.get(5)), version(6), false));
     }
 
     @Test
     void theHistoryEndsWhereTheLedgerDoes() {
         Call.Finished call = new Call.Finished(0, 100, 0);
 
-        lists.finished(caller(call), call);
+        lists.finished(front.caller(call), call);
 
-        assertThat(told).containsExactly(new Notice.Many(CALL, orders.subList(0, 6)));
-    }
-
-    private Caller caller(Call query) {
-        Call read = new Call.Read(0, DeskVersion.NONE, query);
-        return new LinkedFront(this).caller(new CallEnvelope(CALL, "", DeskVersion.NONE, read));
+        assertThat(front.told).containsExactly(new Notice.Many(CALL, orders.subList(0, 6)));
     }
 
     @Override
     public <T> void read(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
         then.accept(read.apply(store));
     }
-
-    @Override
-    public int router() {
-        return 0;
-    }
-
-    @Override
-    public void send(Notice notice) {
-        told.add(notice);
-    }
-
-    @Override
-    public void send(Notice notice, byte[] encoded) {
-        send(notice);
-    }
-
-    @Override
-    public void sendLazily(Supplier<Notice> notice) {
-        send(notice.get());
-    }
-
-    @Override
-    public void flush() {}
-
-    @Override
-    public void close() {}
 }
