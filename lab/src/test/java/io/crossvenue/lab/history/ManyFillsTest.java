@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
@@ -15,7 +16,10 @@ import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A child gets more fills, unheard, than its venue's connection could carry in one answer. */
 class ManyFillsTest {
@@ -28,9 +32,7 @@ class ManyFillsTest {
         Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.GTC, 0);
         routers.ask(front -> front.submit(key("o"), resting));
         routers.runFor(100);
-        routers.play(new VenueEvent.Cut(0.5));
-        List<OtherOrders.Order> ones = Collections.nCopies(FILLS, new OtherOrders.Order(new BigDecimal("0.40"), 1));
-        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), ones)));
+        sellUnheard(FILLS);
 
         routers.runFor(10_000);
 
@@ -40,5 +42,31 @@ class ManyFillsTest {
         assertThat(order.filled()).isEqualTo(FILLS);
         assertThat(order.fills().stream().map(Fill::execId).distinct().count()).isEqualTo(FILLS);
         assertThat(routers.venue.stats().queries()).isBetween(FILLS / 1_024L, 150L);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Queries are bounded by count, so their answers overrun each new session",
+            withExceptions = MultipleFailuresError.class)
+    void theFillsOfManyChildrenAreAllFetched() {
+        int orders = 200;
+        Terms resting = new Terms(Side.BUY, Outcome.YES, 500, 4_000, TimeInForce.GTC, 0);
+        IntStream.range(0, orders).forEach(n -> routers.ask(front -> front.submit(key("o" + n), resting)));
+        routers.await(() -> routers.liveAtVenue() == orders);
+
+        sellUnheard(orders * 500);
+        routers.runFor(30_000);
+
+        assertThat(routers.venue.stats().fills()).isEqualTo(orders * 500L);
+        long heard = IntStream.range(0, orders)
+                .mapToLong(n -> routers.order("o" + n).filled())
+                .sum();
+        assertSoftly(promise -> promise.assertThat(heard).isEqualTo(orders * 500L));
+    }
+
+    private void sellUnheard(int singles) {
+        routers.play(new VenueEvent.Cut(0.5));
+        List<OtherOrders.Order> ones = Collections.nCopies(singles, new OtherOrders.Order(new BigDecimal("0.40"), 1));
+        routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), ones)));
     }
 }
