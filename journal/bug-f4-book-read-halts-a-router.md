@@ -6,4 +6,4 @@
 
 **Fix.** The replica refuses the read until the time is known, and [is not ready](bug-f5-leader-that-cannot-dial.md). No failure of a read stops a replica any more, since a read changes nothing: it is logged, counted and refused.
 
-**Test.** `UnheardClocksTest.aBookReadStopsNoRouter`.
+**Tests.** `UnheardClocksTest.aBookReadStopsNoRouter` and `ReplicaReadsTest`.

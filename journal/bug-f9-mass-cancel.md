@@ -17,4 +17,6 @@ A copy of the case sends the same cancels from a process of its own, with 200 ba
 | This release | 0.2 s | 0.2 s |
 | The same with the window | 0.3 s | 0.2 s |
 
+On three cores, [an independent check](changed-checks.md#changed-copies-of-the-testers-scripts) saw the copy exceed its bound in two runs of five, each with a change of leader.
+
 **Fix.** None. The window gained nothing, and was dropped.

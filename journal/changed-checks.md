@@ -114,3 +114,60 @@ Three runs of `ten-desks` paused an order at 505 to 515 children. Their records 
 five orders in three seeds. It was no loop. Nine children in ten were takers that filled, one for each refill that the large order saw.
 The order then rested nowhere until it expired. Now, past 250 children, those of a standing order that fill spend none of the cap.
 The first form excused them from half of any cap, and `HttpApiTest` showed that this broke a cap of 1. An `ioc` order still ends at its cap.
+
+## The fifth review: after 0.3.0
+A model that did not write the change compared every test, draw and audit rule that changed between 64a6adec and 087dcec8 with what it replaced.
+No scenario file changed, and nothing in `outside`. Each mended test passes.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `StockEngineTest`, a rejection just before a crash | It waited 3 s first, so that an earlier report was confirmed. | Weaker, and mended: it runs with and without the wait, and names the report that comes again. |
+| `EarlyWithdrawalsTest` | Withdrawn orders had 5 s to expire, for 1 s. | Weaker, and mended: 1 s again. |
+| `PlannerTest` | It refereed only the ledger's check. The planner's had lost its cases of resting children and of NO. | Weaker, and mended: it referees both. |
+| `SharedLevelTest`, an overtaken child | The two reports had changed places. | Weaker, and mended: both orders are tested. |
+| `StandingStateTest` | A cancel that had begun counted as a stop, under a kill switch too. | Weaker, and mended: only from 100 ms before an expiry. |
+| `LargeOrdersTest` | Links now carry a message of any length, so a list without pages would have passed. | Weaker, and mended: it bounds a list's first page. A stream's pages are not checked here. |
+| `ChildPlannerTest`, `SickVenueTest`, `OwnOrdersTest`, `KeepingPlaceTest`, `ClaimsTest`, `RoutingTest`, `WorstFillTest`, `BookUpdatesTest`, the default cap | They held tactics for speed, or their bounds. | Different by design, with exact figures again. |
+| `VenueExpiryTest`, `SendOnceTest`, `VenueAwayAtStartTest`, `RouterLifeTest`, `RealHostTest`, `StaleDeskTest`, `PullCommandTest`, `EnterByCallsTest`, the tests of sheets and of reconciling | Each held an answer that is now wrong. | Different by design, and as exact. |
+| `CorrectionsTest` | With a list of corrections, that is read before the assertions. | As before without a list. With one, it also checks each fill's own price. |
+| The console's tests | They start afresh after a key without effect. `Browser.click` waits for a still target, and clicks again after a miss. | Different by design, with the same saved orders. The second click would hide a page that loses one now and then. |
+| `lab.sim.Restore`, `InvariantChecker` | Every restore is traceless, and an old disk may return. The checker forgets the abandoned history. | Stricter. It forgets only after its findings were taken. |
+| `SimRouter` | A store that is still being filled is not inspected. | As strict: it is inspected once it has become the archive. |
+| `CampaignTest.RARER` | Two additions. | Both are new events. No older one was excused. |
+| `EarlierLifeTest`, `ImpostorTest`, `LossWarningTest`, `StoredFormatTest`, `WrongClockTest`, `ShardArchiveTest`, `FlakyRouterTest`, `LostHistoryTest`, `ManyFillsTest` | Terms and numbers start from the clock, or the set-up moved. | As strict. |
+
+### Tests that had not been seen to fail
+Each fix was undone in a scratch copy, a part at a time, with a control run beside it. These failed as they should: `ReadClockTest`, `TimingHeadersTest`, `LastPriceTest`,
+the two waits in `BrokenFeedTest`, the four new tests in `EarlyWithdrawalsTest`, repeated fills in `OneChildsTroubleTest`, `AdapterGuardTest`, `DeskStopTest`, both tests of five replicas,
+the held-up Logon in `TombstoneTest`, and `DeskModelTest` for each of fees, a turned listing and a revoked key. Three did not.
+
+| Test | Why it passed without its fix | Now |
+|---|---|---|
+| `VenueAwayAtStartTest`, ids after a restore of the first folders | The forgotten order had number 1, and any later term starts above that. | The cluster first runs for a minute and restarts. Without the fix the numbers go back. |
+| `UnheardClocksTest` | The replica is no longer ready, so the read goes elsewhere. It fails only if that is undone too. | `ReplicaReadsTest` breaks an invariant in a read. |
+| `FeedsTest`, a halt across a break | It looked only after the new connection had opened. | It looks during the break too. |
+
+### Changed copies of the testers' scripts
+The copies are not kept, so each change is given here.
+
+**A final refusal** (`final_refusal_ends_the_doubt`). The original pauses the first router. The copy pauses none, and gives `buy` the option `--url` with two addresses:
+a `Holder` proxy before the first router, which holds every POST and passes all else, and then the second router. The control gets only the second.
+The times and the expected words are the same. It is as strict, and passed in one run.
+
+**The promise check.** All three changes follow from new rules, and are as strict.
+- In the story `pull`, `admin pull` with the operator's key must now fail and name `rescue.key`, as a verdict on promise 68. It is then run with `--key-file` and the last router's `rescue.key`, and judged as before.
+- `watch` records no `kills` when health has no shards, since health then leaves them out. It would not see such a report that wrongly had some.
+- `stopped_for_loss` reads missing `kills` as none, and so goes on waiting.
+
+**A mass cancel** (`mass_cancel_starves_no_new_order`). The original starts 200 threads for the cancels from the thread that sends the probes. At the same moment, the copy starts one other process.
+That posts the same 600 batches to the leader, each on a new connection, keeps 200 in flight, and counts the 202s. The probes and the bound of 1 s are the same.
+
+The original is at fault: in one run it sent no probe for 2.8 s of a gap of 3.4 s. But the copy repeats no refused cancel and does not judge its count, so a router that refused them all would pass.
+It should also require 60,000 answers of 202, as every run below had. Nor does it clear the router, on three cores of a crowded machine where the case asks for four:
+
+| Build | Longest time with no acknowledgement, in each run | Runs in which the lead changed |
+|---|---|--:|
+| c5e7a49c | 1.2, 0.9, 0.6, 0.7 and 1.7 s | 4 of 5 |
+| 0.3.0 | 0.4, 0.6, 1.0 and 0.5 s | 2 of 4 |
+
+Both runs over the bound had a change of leader. In the logs that were read, the leader had sent no heartbeat for a moment. Why is not known, and these runs are too few to tell the builds apart.
