@@ -1,6 +1,7 @@
 package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.virtual.Step;
 import io.crossvenue.virtual.Storage;
@@ -11,6 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /**
  * All routers are restored and go on. Some then get back the disks that they had before, whose logs went on for more
@@ -21,6 +24,8 @@ class OldDiskTest {
 
     private Cluster cluster;
     private List<Storage.Image> abandoned;
+    private Runnable beforeTheBackups = () -> {};
+    private Runnable afterTheBackups = () -> {};
 
     /** With the clocks put back, the terms cannot tell which history is the newer. */
     @ParameterizedTest
@@ -65,9 +70,62 @@ class OldDiskTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aClockThatWasOnceFastDoesNotLetTheOldHistoryWin(int fast) {
+        beforeTheBackups = () -> {
+            cutThePower();
+            cluster.startAll().host(fast).skewClock(DAY_MILLIS);
+            cluster.awaitReady().host(fast).skewClock(0);
+        };
+        afterAPowerCutOfAllTheRestoredHistoryStillWins(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,1,false,false", "3,1,true,false", "5,2,true,false", "3,1,false,true", "3,2,false,true"})
+    void anOldDiskBringsBackNoLossOfItsHistory(int routers, int old, boolean fastClock, boolean powerCut) {
+        afterTheBackups = () -> {
+            cutThePower();
+            IntStream.range(1, routers)
+                    .forEach(router -> cluster.machine(router).disk().erase());
+            cluster.startAll().host(0).skewClock(fastClock ? DAY_MILLIS : 0);
+            cluster.world.runFor(Duration.ofSeconds(2));
+            cluster.vouch(0, 0);
+            assertThat(warningsAt(cluster.awaitReady().leader())).contains(LossWarning.Kind.LOSS);
+        };
+        restoreAndGoOn(routers, false);
+
+        if (powerCut) {
+            cutThePower();
+        }
+        IntStream.range(0, old).forEach(this::putBack);
+        IntStream.range(0, powerCut ? routers : old).forEach(cluster::start);
+        cluster.commit(10).awaitReady();
+
+        assertSoftly(promise -> IntStream.range(0, routers)
+                .forEach(router ->
+                        promise.assertThat(warningsAt(router)).containsExactly(LossWarning.Kind.UNWITNESSED_START)));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A warning's serial comes from one router's clock",
+            withExceptions = MultipleFailuresError.class)
+    void norInAPowerCutOneThatAFastClockDated() {
+        anOldDiskBringsBackNoLossOfItsHistory(3, 1, true, true);
+    }
+
+    private List<LossWarning.Kind> warningsAt(int router) {
+        return cluster.ledger(router).replica.lossWarnings().stream()
+                .map(LossWarning::kind)
+                .toList();
+    }
+
     private void restoreAndGoOn(int routers, boolean clocksBack) {
         cluster = Cluster.running(routers).awaitReady();
+        beforeTheBackups.run();
         List<Storage.Image> backups = copies();
+        afterTheBackups.run();
         for (int term = 0; term < 6; term++) {
             HashChain leader = cluster.commit(100).awaitReady().ledger(cluster.leader());
             leader.onLoop(leader.replica::handOver);

@@ -62,7 +62,11 @@ public record HardState(int term, int vote, List<Long> generations, LossWarnings
     }
 
     public HardState withLossWarnings(LossWarnings more) {
-        return new HardState(term, vote, generations, lossWarnings.merge(more));
+        return withOnly(lossWarnings.merge(more));
+    }
+
+    public HardState withOnly(LossWarnings kept) {
+        return new HardState(term, vote, generations, kept);
     }
 
     /** Generations only rise. */

@@ -58,6 +58,13 @@ public record LossWarnings(List<LossWarning> newest) {
                 .orElse(0);
     }
 
+    /** Adds only those that were raised after all of these. An earlier one that these lack is of another history. */
+    public LossWarnings followedBy(LossWarnings others) {
+        return merge(new LossWarnings(others.newest.stream()
+                .filter(warning -> warning.serial() > highestSerial())
+                .toList()));
+    }
+
     public LossWarnings merge(LossWarnings others) {
         Map<Kind, LossWarning> merged = new EnumMap<>(Kind.class);
         Stream.concat(newest.stream(), others.newest.stream())

@@ -56,8 +56,11 @@ public final class Recovery implements RecoveryResponder.Source {
     private final StoredLog own;
     private final Witness witness;
     private final Witness.@Nullable Testimony testimony;
-    private final int termFloorAtStart;
+    private final long startedNs;
     private HardState hardState;
+    /** Those of every disk, whichever history it is from. */
+    private LossWarnings heardWarnings;
+
     private long claim;
     /** False from a verdict until the next round, if there is one. */
     private boolean asking;
@@ -85,8 +88,9 @@ public final class Recovery implements RecoveryResponder.Source {
         this.testimony = witness.read();
         this.onChosen = onChosen;
         this.random = group.host().newRandom();
-        this.termFloorAtStart = TermFloor.at(wallMicros());
+        this.startedNs = group.loop().nowNs();
         this.hardState = own.copy().log().hardState();
+        this.heardWarnings = hardState.lossWarnings();
         this.rounds = new RecoveryRounds(group, this::generationOf, new Answers());
         if (testimony != null) {
             raiseTerm(testimony.term());
@@ -223,30 +227,26 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     private void act(RecoveryDecision decision) {
-        if (decision.mayLackEntries() && unheard().size() >= group.majority()) {
-            group.count(ReplicationEvent.PLACEMENT_UNPROVEN);
-            askLater("word of where the replicas are, since they may have moved after this disk was copied, from "
-                    + port.explain(unheard()));
-            return;
-        }
         // One operator's word serves all the replicas that were waiting for it.
         boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
-        Optional<RecoveryDecision.Objection> objection =
-                decision.objection(acceptedElsewhere ? Set.of(group.self()) : Set.copyOf(vouched));
+        List<Integer> mayHold = mayHoldTheShard(decision);
+        Optional<RecoveryDecision.Objection> objection = acceptedElsewhere
+                ? decision.objection(Set.of(group.self()))
+                : awaitWordFrom(mayHold).or(() -> decision.objection(Set.copyOf(vouched)));
         if (objection.isPresent()) {
             lossWhenObjected = lossSerial();
             group.count(objection.get().event());
             askLater(objection.get().waitingFor());
             return;
         }
-        long serial = Math.max(hardState.lossWarnings().highestSerial() + 1, claim);
+        hardState = hardState.withOnly(acceptedElsewhere ? heardWarnings : decision.warningsAmong(heardWarnings));
+        long serial = Math.max(heardWarnings.highestSerial() + 1, claim);
         decision.unwitnessedStart(serial).ifPresent(this::warn);
         if (!acceptedElsewhere) {
-            decision.loss(serial).ifPresent(this::warn);
+            decision.loss(serial, mayHold).ifPresent(this::warn);
         }
-        // A term as high as that was raised by a peer for this same start, and raising it again would cost an election.
-        if (decision.mayLackEntries() && hardState.term() <= termFloorAtStart) {
-            raiseTerm(TermFloor.at(wallMicros()) + 1);
+        if (decision.mayLackEntries()) {
+            skipTerms();
         }
         for (int router : decision.absent()) {
             hardState = hardState.withGeneration(
@@ -255,11 +255,34 @@ public final class Recovery implements RecoveryResponder.Source {
         take(decision);
     }
 
-    /** The routers that may hold the shard now, for all that this one knows. Fewer than a majority cannot run it. */
-    private List<Integer> unheard() {
-        return port.yetToTellPlacement().stream()
-                .filter(router -> !group.isPeer(router) && !vouched.contains(router))
+    /** One fast clock must not decide, or later restores would skip nothing until the others had caught up with it. */
+    private void skipTerms() {
+        long nowMicros = rounds.agreedWallMicros();
+        long startedMicros = nowMicros - (group.loop().nowNs() - startedNs) / 1_000;
+        // A higher term was raised by a peer for this same start, and raising it again would cost an election.
+        if (hardState.term() <= TermFloor.at(startedMicros)) {
+            raiseTerm(TermFloor.at(nowMicros) + 1);
+        }
+    }
+
+    /** The routers that may run the shard now, for all that this one knows. Fewer than a majority cannot. */
+    private List<Integer> mayHoldTheShard(RecoveryDecision decision) {
+        List<Integer> unheard = port.yetToTellPlacement().stream()
+                .filter(router -> !group.isPeer(router))
                 .toList();
+        return decision.mayLackEntries() && unheard.size() >= group.majority() ? unheard : List.of();
+    }
+
+    private Optional<RecoveryDecision.Objection> awaitWordFrom(List<Integer> mayHold) {
+        List<Integer> awaited =
+                mayHold.stream().filter(router -> !vouched.contains(router)).toList();
+        if (awaited.size() < group.majority()) {
+            return Optional.empty();
+        }
+        return Optional.of(new RecoveryDecision.Objection(
+                ReplicationEvent.PLACEMENT_UNPROVEN,
+                "word of where the replicas are, since they may have moved after this disk was copied, from "
+                        + port.explain(awaited)));
     }
 
     private void take(RecoveryDecision decision) {
@@ -300,10 +323,11 @@ public final class Recovery implements RecoveryResponder.Source {
 
     private void warn(LossWarning warning) {
         hardState = hardState.withLossWarnings(LossWarnings.of(warning));
+        heardWarnings = heardWarnings.merge(hardState.lossWarnings());
     }
 
     private long lossSerial() {
-        return hardState.lossWarnings().serialOf(LossWarning.Kind.LOSS);
+        return heardWarnings.serialOf(LossWarning.Kind.LOSS);
     }
 
     /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
@@ -324,7 +348,10 @@ public final class Recovery implements RecoveryResponder.Source {
         public void heard(DurableState durableState) {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
-            hardState = hardState.withLossWarnings(durableState.hardState().lossWarnings());
+            heardWarnings = heardWarnings.merge(durableState.hardState().lossWarnings());
+            if (asking) {
+                hardState = hardState.withOnly(hardState.lossWarnings().followedBy(heardWarnings));
+            }
             for (int rank = 0; rank < group.routers().size(); rank++) {
                 hardState =
                         hardState.withGeneration(rank, durableState.hardState().generation(rank));

@@ -4,6 +4,7 @@ import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.replication.log.LossWarnings;
 import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.StoredLog;
 import java.util.Comparator;
@@ -27,6 +28,7 @@ final class RecoveryDecision {
     private final NavigableMap<Integer, DurableState> logs;
 
     private final Position newest;
+    private final boolean hasWorkingMajority;
 
     /** Why a replica stays out. */
     record Objection(ReplicationEvent event, String waitingFor) {}
@@ -35,9 +37,10 @@ final class RecoveryDecision {
         group = responses.group();
         standings = responses.current();
         standings.put(group.self(), own);
-        absent = responses.hasWorkingMajority() ? List.of() : responses.missing();
+        hasWorkingMajority = responses.hasWorkingMajority();
+        absent = hasWorkingMajority ? List.of() : responses.missing();
         logs = new TreeMap<>(standings);
-        if (responses.hasWorkingMajority()) {
+        if (hasWorkingMajority) {
             // They have every committed entry. A log that goes further may be from before a restore.
             logs.values().removeIf(durableState -> durableState.phase() != DurableState.Phase.VOTING);
         }
@@ -93,6 +96,16 @@ final class RecoveryDecision {
         return Optional.empty();
     }
 
+    /** The warnings of the history that goes on. A disk from before a restore may have brought others. */
+    LossWarnings warningsAmong(LossWarnings heard) {
+        LossWarnings kept = logs.values().stream()
+                .filter(durableState -> durableState.phase() == DurableState.Phase.VOTING
+                        || durableState.last().term() == newest.term())
+                .map(durableState -> durableState.hardState().lossWarnings())
+                .reduce(LossWarnings.NONE, LossWarnings::merge);
+        return hasWorkingMajority ? kept : kept.followedBy(heard);
+    }
+
     Optional<LossWarning> unwitnessedStart(long serial) {
         String text = "Routers " + unproven() + " started with nothing to show that their disks were current."
                 + " If they were restored from backups, everything after " + newest + " is missing.";
@@ -100,15 +113,21 @@ final class RecoveryDecision {
                 .filter(warning -> mayLackEntries());
     }
 
-    /** Present if only an operator's word lets the recovery go on, or a witness saw more committed than any log has. */
-    Optional<LossWarning> loss(long serial) {
-        boolean vouched = !absent.isEmpty() || objection(Set.of()).isPresent();
+    /**
+     * Present if only an operator's word lets the recovery go on, or a witness saw more committed than any log has.
+     *
+     * @param mayHold routers that the shard may have moved to, and that it goes on without
+     */
+    Optional<LossWarning> loss(long serial, List<Integer> mayHold) {
+        List<Integer> without =
+                Stream.concat(absent.stream(), mayHold.stream()).sorted().toList();
+        boolean vouched = !without.isEmpty() || objection(Set.of()).isPresent();
         if (!vouched && !(mayLackEntries() && highest(DurableState::witnessedCommitIndex) > newest.index())) {
             return Optional.empty();
         }
         Position witnessed = highest(DurableState::witnessed);
         String text = (vouched ? "an operator vouched for a recovery" : "the shard recovered")
-                + " from disks that may be old" + (absent.isEmpty() ? "" : ", and without routers " + absent)
+                + " from disks that may be old" + (without.isEmpty() ? "" : ", and without routers " + without)
                 + "; whatever came after " + newest + " may be missing"
                 + (witnessed.isAfter(newest) ? ", and the log once reached " + witnessed : "");
         return Optional.of(new LossWarning(LossWarning.Kind.LOSS, serial, text));

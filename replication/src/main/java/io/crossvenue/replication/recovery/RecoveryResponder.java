@@ -70,7 +70,8 @@ public final class RecoveryResponder {
             source.answer(
                     from.router(),
                     question,
-                    durableState -> from.send(new RecoveryResponse(question.round(), durableState).encode()));
+                    durableState -> from.send(
+                            new RecoveryResponse(question.round(), group.loop().wallMicros(), durableState).encode()));
         }
 
         @Override

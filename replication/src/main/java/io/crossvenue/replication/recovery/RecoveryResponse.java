@@ -9,12 +9,12 @@ import io.crossvenue.replication.recovery.DurableState.Phase;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** The reply to a {@link RecoveryRequest} of the same round. */
-record RecoveryResponse(long round, DurableState durableState) {
+/** The reply to a {@link RecoveryRequest} of the same round, and the time by its sender's clock. */
+record RecoveryResponse(long round, long wallMicros, DurableState durableState) {
     private static final List<StoredLog.Condition> CONDITIONS =
             List.of(StoredLog.Condition.INTACT, StoredLog.Condition.DAMAGED, StoredLog.Condition.EMPTY);
     private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
-    private static final int FIXED_BYTES = 3 * Long.BYTES + 2 * Position.BYTES + 2;
+    private static final int FIXED_BYTES = 4 * Long.BYTES + 2 * Position.BYTES + 2;
 
     byte[] encode() {
         HardState hardState = durableState.hardState();
@@ -23,7 +23,7 @@ record RecoveryResponse(long round, DurableState durableState) {
                         + hardState.encodedBytes()
                         + hardState.lossWarnings().encodedBytes(),
                 to -> {
-                    hardState.write(to.putLong(round).putLong(durableState.generation()));
+                    hardState.write(to.putLong(round).putLong(wallMicros).putLong(durableState.generation()));
                     durableState.last().write(to);
                     durableState.witnessed().write(to.put((byte) CONDITIONS.indexOf(durableState.condition())));
                     to.putLong(durableState.witnessedCommitIndex());
@@ -34,7 +34,8 @@ record RecoveryResponse(long round, DurableState durableState) {
     static RecoveryResponse decode(byte[] frame, int replicas) {
         return BinaryFields.parse(
                 ByteBuffer.wrap(frame),
-                from -> new RecoveryResponse(BinaryFields.naturalLong(from), readDurableState(from, replicas)));
+                from -> new RecoveryResponse(
+                        BinaryFields.naturalLong(from), from.getLong(), readDurableState(from, replicas)));
     }
 
     private static DurableState readDurableState(ByteBuffer from, int replicas) {

@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Puts a question to the other replicas, round after round. All that a peer has said is dropped with its link. */
@@ -76,6 +77,18 @@ final class RecoveryRounds {
         return answersOf(peer -> peer.confirms);
     }
 
+    /** The latest time that a majority's clocks have reached, or that all have if fewer have answered. */
+    long agreedWallMicros() {
+        List<Long> leads = Stream.concat(
+                        Stream.of(0L),
+                        linked.values().stream()
+                                .filter(peer -> peer.answer != null)
+                                .map(peer -> peer.clockLeadMicros))
+                .sorted()
+                .toList();
+        return group.loop().wallMicros() + leads.get(Math.max(0, leads.size() - group.majority()));
+    }
+
     private NavigableMap<Integer, DurableState> answersOf(Predicate<Peer> chosen) {
         NavigableMap<Integer, DurableState> answers = new TreeMap<>();
         linked.forEach((router, peer) -> {
@@ -98,6 +111,7 @@ final class RecoveryRounds {
         private final int router;
         private @Nullable Link link;
         private @Nullable DurableState answer;
+        private long clockLeadMicros;
         private boolean owes;
         private boolean confirms;
 
@@ -119,6 +133,7 @@ final class RecoveryRounds {
             if (received.round() == round && !closed) {
                 listener.heard(received.durableState());
                 answer = received.durableState();
+                clockLeadMicros = received.wallMicros() - group.loop().wallMicros();
                 owes = false;
                 listener.changed();
             }

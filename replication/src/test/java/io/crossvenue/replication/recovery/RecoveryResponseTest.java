@@ -18,6 +18,7 @@ class RecoveryResponseTest {
                 4, 2, List.of(7L, 8L, 9L), LossWarnings.of(new LossWarning(LossWarning.Kind.LOSS, 5, "lost")));
         RecoveryResponse answer = new RecoveryResponse(
                 3,
+                1_000_000,
                 new DurableState(
                         8,
                         hardState,
