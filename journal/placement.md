@@ -17,7 +17,7 @@ Only the chosen one was built.
 ## The design
 The placement is one value: the routers, and for each shard its routers by rank, its goal, and the epoch in which those routers last changed.
 Shard 0's log decides each version, by compare and set. Routers sync it to a file before they act on it, and pass it on over the presence links, so
-one that was away learns it from any other. A cluster that never changes has no such entry, file or message. A new shard would be one more item in the list.
+one that was away learns it from any other. It is also [decided again](bug-old-placement-after-restore.md) after a start that may have been a restore. A new shard would be one more item in the list.
 
 The four commands only set goals. Shard 0's leader takes the steps, from reports that routers repeat while a shard moves. So a step needs no memory, and a command no client that stays.
 

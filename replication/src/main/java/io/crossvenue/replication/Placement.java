@@ -36,6 +36,11 @@ public record Placement(long version, List<Member> routers, List<ShardPlacement>
                 .toList();
     }
 
+    /** The clock keeps a cluster that was restored from backups from using a version twice. */
+    public long nextVersion(long wallMicros) {
+        return Math.max(version + 1, wallMicros / 1_000);
+    }
+
     public ShardPlacement shard(int shard) {
         return shards.get(shard);
     }

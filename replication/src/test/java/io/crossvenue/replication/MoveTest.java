@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -140,12 +141,58 @@ class MoveTest {
         assertThat(cluster.status(1).waitingFor()).contains("may have moved", "Next: start router 3 and router 4");
         if (vouchedFor) {
             cluster.referees.get(0).forgive(50);
-            first.forEach(router -> cluster.vouch(router, 3));
+            cluster.vouch(0, 3);
         } else {
             List.of(3, 4).forEach(cluster::start);
         }
         assertThat(cluster.commit(10).ledger(0).count).isGreaterThanOrEqualTo(vouchedFor ? 50 : 70);
         assertThat(placementAt(1).replicasOf(0)).isEqualTo(vouchedFor ? first : List.of(0, 4, 3));
+        assertThat(cluster.ledger(cluster.leader()).warningsAtTermStart)
+                .filteredOn(warning -> warning.kind() == LossWarning.Kind.LOSS)
+                .hasSize(vouchedFor ? 1 : 0)
+                .allMatch(warning -> warning.text().contains("without routers [3, 4]"));
+    }
+
+    /** The router was either down during the restore, or is restored too and later gets its earlier disk back. */
+    @ParameterizedTest
+    @CsvSource({"4,false", "4,true", "0,true", "1,true"})
+    void aDiskThatMissedARestoreDoesNotBringItsPlacementBack(int late, boolean restored) {
+        List<Storage.Image> backups = IntStream.range(0, 5)
+                .mapToObj(router -> cluster.machine(router).disk().copy())
+                .toList();
+        place(1, 0, 1, 3);
+        awaitReady(3);
+        place(2, 0, 4, 3);
+        awaitReady(4);
+        cluster.commit(20).warm();
+        IntStream.range(0, 5).forEach(router -> cluster.machine(router).powerOff());
+        Storage.Image abandoned = cluster.machine(late).disk().copy();
+        cluster.referees.get(0).forgive(50);
+        IntStream.range(0, 5).filter(router -> restored || router != late).forEach(router -> {
+            cluster.machine(router).disk().restore(backups.get(router));
+            cluster.start(router);
+        });
+        cluster.commit(10).warm();
+
+        cluster.machine(late).powerOff();
+        cluster.machine(late).disk().restore(abandoned);
+        cluster.start(late);
+        cluster.warm();
+
+        assertSoftly(promise -> IntStream.range(0, 5)
+                .forEach(router ->
+                        promise.assertThat(placementAt(router).replicasOf(0)).containsExactly(0, 1, 2)));
+        cluster.commit(10);
+        List.of(0, 1, 2).forEach(this::awaitReady);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A placement's version comes from one router's clock",
+            withExceptions = MultipleFailuresError.class)
+    void norDoesOneWhoseMoveWasDatedByAFastClock() {
+        cluster.host(4).skewClock(Duration.ofDays(1).toMillis());
+        aDiskThatMissedARestoreDoesNotBringItsPlacementBack(4, false);
     }
 
     @Test

@@ -98,12 +98,9 @@ final class Restore {
         }
     }
 
-    /** A disk with a later placement than the backups' would rightly set the replicas moving. */
     private static boolean isOutvotedEverywhere(SimRouter router) {
         Incarnation now = router.running();
-        return now != null
-                && now.router.placement().version() == 0
-                && now.router.placement().replicasOf(0).size() > 1;
+        return now != null && now.router.placement().replicasOf(0).size() > 1;
     }
 
     /** A router that gets back its disk from before the restore must rejoin, and know no more than the others. */

@@ -27,6 +27,11 @@ public final class Generations {
         return (generation & WRITTEN_OFF) == WRITTEN_OFF;
     }
 
+    /** When it was claimed, by the claimant's clock. It is later if that clock was behind an earlier claim. */
+    public static long millisOf(long generation) {
+        return generation >> RANDOM_BITS;
+    }
+
     private static long counterAbove(long known, long wallMicros) {
         return Math.max((known >> RANDOM_BITS) + 1, wallMicros / 1000) << RANDOM_BITS;
     }

@@ -17,7 +17,12 @@ public final class PlacementFormat {
     private static final int ITEM_BYTES_MAX = 4096;
 
     /** A placement, and the version from which it was made. Outside the log and proposals, that is its own. */
-    public record Revision(long base, Placement placement) {}
+    public record Revision(long base, Placement placement) {
+        /** @param changed still has the version from which it was made */
+        static Revision of(Placement changed, long version) {
+            return new Revision(changed.version(), new Placement(version, changed.routers(), changed.shards()));
+        }
+    }
 
     private PlacementFormat() {}
 

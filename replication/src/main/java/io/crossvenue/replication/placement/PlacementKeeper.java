@@ -64,9 +64,11 @@ public final class PlacementKeeper {
 
     /** Starts shard 0's replica on a state machine that keeps the placement too. */
     public <T extends Replica> T join(Loop shardLoop, StateMachine machine, Function<StateMachine, T> start) {
-        PlacementLog log = new PlacementLog(machine, shardLoop, decided -> loop.execute(() -> hear(decided)));
+        PlacementLog log =
+                new PlacementLog(machine, shardLoop, this::current, decided -> loop.execute(() -> hear(decided)));
         T replica = start.apply(log);
-        proposer = revision -> log.propose(replica, revision);
+        log.runOn(replica);
+        proposer = revision -> shardLoop.execute(() -> log.propose(revision));
         return replica;
     }
 
@@ -108,20 +110,15 @@ public final class PlacementKeeper {
         } else if (proposalsLeft == 0) {
             done.completeExceptionally(new TimeoutException("shard 0's leader has not recorded the change"));
         } else {
-            Revision revision = revision(wanted, nextVersion());
+            Revision revision = Revision.of(wanted, nextVersion());
             port.tellAll(PlacementFormat.encode(revision));
             proposer.accept(revision);
             loop.schedule(REPORT_EVERY_NS, () -> propose(command, proposalsLeft - 1, done));
         }
     }
 
-    private Revision revision(Placement changed, long version) {
-        return new Revision(changed.version(), new Placement(version, changed.routers(), changed.shards()));
-    }
-
-    /** The clock keeps a cluster that was restored from backups from using a version twice. */
     private long nextVersion() {
-        return Math.max(current().version() + 1, loop.wallMicros() / 1_000);
+        return current().nextVersion(loop.wallMicros());
     }
 
     private void greet(Link link) {
@@ -156,7 +153,7 @@ public final class PlacementKeeper {
     private void step() {
         stepPlanned = false;
         long version = nextVersion();
-        steps().next(version).ifPresent(next -> proposer.accept(revision(next, version)));
+        steps().next(version).ifPresent(next -> proposer.accept(Revision.of(next, version)));
     }
 
     private void hear(Placement decided) {

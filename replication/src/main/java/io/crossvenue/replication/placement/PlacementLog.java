@@ -5,8 +5,10 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.log.Generations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,29 +20,50 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementLog implements StateMachine {
     private final StateMachine machine;
     private final Loop loop;
+    private final Supplier<Placement> stored;
     private final Consumer<Placement> onDecided;
+    private @Nullable Replica replica;
     private @Nullable Placement decided;
+    private boolean hasHistory;
     private long leadingTerm;
     private long proposedBase = -1;
 
-    PlacementLog(StateMachine machine, Loop loop, Consumer<Placement> onDecided) {
+    PlacementLog(StateMachine machine, Loop loop, Supplier<Placement> stored, Consumer<Placement> onDecided) {
         this.machine = machine;
         this.loop = loop;
+        this.stored = stored;
         this.onDecided = onDecided;
     }
 
-    /** Does nothing unless the replica leads. Any thread may call it. */
-    void propose(Replica replica, PlacementFormat.Revision revision) {
-        loop.execute(() -> {
-            if (leadingTerm > 0 && revision.base() > proposedBase && isCurrent(revision)) {
-                proposedBase = revision.base();
-                replica.propose(leadingTerm, PlacementFormat.encode(revision));
-            }
-        });
+    void runOn(Replica started) {
+        replica = started;
+    }
+
+    /** Does nothing unless the replica leads. */
+    void propose(PlacementFormat.Revision revision) {
+        if (leadingTerm > 0 && revision.base() > proposedBase && isCurrent(revision)) {
+            proposedBase = revision.base();
+            Objects.requireNonNull(replica).propose(leadingTerm, PlacementFormat.encode(revision));
+        }
+    }
+
+    /**
+     * After a start that may have been a restore, some disk may hold a later placement, of the history that was given up.
+     * The present one is decided again, so that its version is the higher.
+     */
+    private void renewAfterARestore() {
+        Placement onDisk = stored.get();
+        Placement now = decided != null && decided.version() > onDisk.version() ? decided : onDisk;
+        if (hasHistory
+                && Objects.requireNonNull(replica).lossWarnings().stream()
+                        .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
+            propose(PlacementFormat.Revision.of(now, now.nextVersion(loop.wallMicros())));
+        }
     }
 
     @Override
     public void apply(long term, byte[] entry) {
+        hasHistory = true;
         PlacementFormat.Revision revision = PlacementFormat.next(ByteBuffer.wrap(entry));
         if (revision == null) {
             machine.apply(term, entry);
@@ -65,6 +88,7 @@ public final class PlacementLog implements StateMachine {
 
     @Override
     public void restore(byte[] snapshot) {
+        hasHistory = snapshot.length > 0;
         ByteBuffer from = ByteBuffer.wrap(snapshot);
         PlacementFormat.Revision revision = PlacementFormat.next(from);
         if (revision == null) {
@@ -90,6 +114,7 @@ public final class PlacementLog implements StateMachine {
     public void startLeading(long term) {
         leadingTerm = term;
         proposedBase = -1;
+        renewAfterARestore();
         machine.startLeading(term);
     }
 

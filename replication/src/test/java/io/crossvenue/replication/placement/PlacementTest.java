@@ -170,6 +170,7 @@ class PlacementTest {
         return new PlacementLog(
                 machine,
                 new World(1).machine("m").start().newLoop("shard"),
+                () -> first(3, 1),
                 placement -> decided.add(placement.version()));
     }
 

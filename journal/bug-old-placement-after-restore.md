@@ -1,0 +1,17 @@
+# A router that missed a restore brought back its placement
+
+**Found by** a model-run tester of the recovery fixes. A shard moved after the backups, and all routers but one were restored. When that one started, the shard left the three that had traded since, and the desk stopped.
+The vouch that the status then named lost all 10 orders since the restore.
+
+**Cause.** The highest version of the placement wins. A restore raised the term, but not that version, so the history that was given up had the higher one.
+
+**Fix.** A leader of shard 0 whose loss warning is later than its placement decides that placement again, with the clock as its version, before any other entry of its term.
+It goes through the log, since a router's file may lag behind a move that has committed. It is done even if every router has answered, since one may get its old disk back later.
+A leader with an empty log skips it, so a new cluster does it at its first change of leader.
+
+**Cost.** One entry, and one write of `placement` on each router, after a majority has rebooted. The version that `admin placement` shows changes then, and a change to the placement that was held up from before is refused.
+
+**What stays.** A version comes from one router's clock. If that was fast when the undone move was made, and still shows a time after the restore, the old placement wins as before.
+
+**Tests.** `MoveTest.aDiskThatMissedARestoreDoesNotBringItsPlacementBack`. The simulator now returns old disks in seeds that have moved replicas, which it used to leave out.
+`MoveTest.norDoesOneWhoseMoveWasDatedByAFastClock` is expected to fail.
