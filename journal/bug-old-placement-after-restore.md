@@ -14,4 +14,5 @@ A leader with an empty log skips it, so a new cluster does it at its first chang
 **What stays.** A version comes from one router's clock. If that was fast when the undone move was made, and still shows a time after the restore, the old placement wins as before.
 
 **Tests.** `MoveTest.aDiskThatMissedARestoreDoesNotBringItsPlacementBack`. The simulator now returns old disks in seeds that have moved replicas, which it used to leave out.
+Seeds 212 and 276 then failed on the idle archive of a shard that the returning router no longer holds, so that check compares only the archives of replicas.
 `MoveTest.norDoesOneWhoseMoveWasDatedByAFastClock` is expected to fail.

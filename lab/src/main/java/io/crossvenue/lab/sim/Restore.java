@@ -111,7 +111,7 @@ final class Restore {
         restart.run();
         world.runFor(WATCH);
         Refusal denial = denialOf(forgotten, router, violations);
-        cluster.routers.forEach(each -> each.stores()
+        cluster.routers.forEach(each -> each.placedStores()
                 .forEach((folder, store) -> checker.inspect(each.machine().name(), folder, store)));
         if (router.forgetful()) {
             violations.add("not-recovered", "a router with its disk from before a restore is not ready");
