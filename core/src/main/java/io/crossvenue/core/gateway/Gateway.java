@@ -147,7 +147,7 @@ public final class Gateway {
 
     /** Whether the venue is logging on, out of messages or slow to answer, and so should soon take children again. */
     public boolean expected() {
-        return availability() == Availability.SOON || poller.health.slow();
+        return availability() == Availability.SOON || poller.health.slow() || poller.health.justDropped();
     }
 
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */

@@ -4,6 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +53,7 @@ public final class VenueExpiry {
      */
     public @Nullable ChildEnd endOf(Order order, boolean rests, long sendForNs, long commitNs) {
         long venueNow = timing.venueMicros(time.nowNs());
-        long end = onVenueClock(order);
-        if (order.terms().options().workForMillis() > 0 && sendForNs != UNLIMITED) {
-            end = Math.min(end, venueNow + sendForNs / 1_000);
-        }
+        long end = end(order.terms(), sendForNs);
         long lastEntry = poller.finality.today == Finality.DEADLINE
                 ? Math.min(end, venueNow + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000)
                 : 0;
@@ -65,11 +63,30 @@ public final class VenueExpiry {
                 : new ChildEnd(lastEntry, expiry, sendForNs);
     }
 
+    /**
+     * Whether a taker that is proposed now could reach the venue before its end. An end that the venue keeps is early by
+     * the trip from it, so the child then needs a whole round trip.
+     */
+    public boolean mayTake(Terms terms, long sendForNs) {
+        long end = timing.knowsClock() ? end(terms, sendForNs) : UNLIMITED;
+        if (end == UNLIMITED) {
+            return true;
+        }
+        long tripNs = timing.quickRoundTripNs(time.nowNs());
+        long expiry = expiry(end, false);
+        if (expiry != 0 || poller.finality.today == Finality.DEADLINE) {
+            return (expiry == 0 ? end : expiry) - timing.venueMicros(time.nowNs()) > tripNs / 1_000;
+        }
+        return sendForNs > tripNs / 2 && !arrivesAfter(terms.expireAtMicros());
+    }
+
     /** Whether a resting child that is proposed now would reach the venue before its expiry there, or else may have none. */
     public boolean mayRest(Order order, boolean needsExpiry) {
-        long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order), true);
+        long expiry = order.terms().expireAtMicros() == 0 ? 0 : expiry(onVenueClock(order.terms()), true);
         return expiry == 0
-                ? !needsExpiry && !cancelDue(order)
+                ? !needsExpiry
+                        && !cancelDue(order)
+                        && !arrivesAfter(order.terms().expireAtMicros())
                 : expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
     }
 
@@ -82,7 +99,7 @@ public final class VenueExpiry {
     /** A commit can take any time, as when routers are paused. */
     boolean tooLateToWrite(ChildWatch watch) {
         return time.nowNs() - watch.proposedNs >= watch.writeWithinNs
-                || (watch.orderExpiresMicros != 0 && time.latestMicros() >= watch.orderExpiresMicros)
+                || arrivesAfter(watch.orderExpiresMicros)
                 || passed(watch.venueOrder.lastEntryMicros())
                 || passed(watch.venueOrder.expireMicros());
     }
@@ -120,9 +137,22 @@ public final class VenueExpiry {
         return true;
     }
 
+    /** Whether a child that is written now would reach the venue only after its order's expiry, if it has one. */
+    private boolean arrivesAfter(long expireAtMicros) {
+        return expireAtMicros != 0
+                && time.latestMicros() + timing.quickRoundTripNs(time.nowNs()) / 2 / 1_000 >= expireAtMicros;
+    }
+
+    private long end(Terms terms, long sendForNs) {
+        long end = onVenueClock(terms);
+        return terms.options().workForMillis() > 0 && sendForNs != UNLIMITED
+                ? Math.min(end, timing.venueMicros(time.nowNs()) + sendForNs / 1_000)
+                : end;
+    }
+
     /** The venue's clock is known only to be at least what it last said, which errs on the early side. */
-    private long onVenueClock(Order order) {
-        long expireAt = order.terms().expireAtMicros();
+    private long onVenueClock(Terms terms) {
+        long expireAt = terms.expireAtMicros();
         long offset = timing.venueMicros(time.nowNs()) - time.latestMicros();
         return expireAt == 0
                 ? UNLIMITED

@@ -8,6 +8,9 @@ final class VenueHealth {
     private static final long FIRST_LOGON_NS = 2_500 * Time.MILLIS;
 
     private static final long RECONNECT_NS = 100 * Time.MILLIS;
+    /** A venue's better price is worth a longer wait for its session than its mere presence is. */
+    private static final long LOGON_AWAITED_NS = 2_000 * Time.MILLIS;
+
     private static final long HALT_NS = 250 * Time.MILLIS;
 
     /** Longer than an order that venues reject waits between its tries, so that a halt does not flicker in health. */
@@ -21,6 +24,7 @@ final class VenueHealth {
     private final VenueTiming timing;
     private boolean connected;
     private long expectedUntilNs;
+    private long awaitedUntilNs;
     private long haltedUntilNs;
     private long haltShownUntilNs;
     private long unansweredSinceNs;
@@ -31,6 +35,7 @@ final class VenueHealth {
     VenueHealth(Time time, VenueTiming timing) {
         this.time = time;
         this.timing = timing;
+        awaitedUntilNs = time.nowNs();
         haltedUntilNs = time.nowNs();
         haltShownUntilNs = time.nowNs();
         expectedUntilNs = time.nowNs() + FIRST_LOGON_NS;
@@ -54,6 +59,11 @@ final class VenueHealth {
         return connected && silent() && time.nowNs() - unansweredSinceNs < OUT_OF_REACH_NS;
     }
 
+    /** Whether its session has ended so lately that the next logon may be under way. */
+    boolean justDropped() {
+        return !connected && time.nowNs() - awaitedUntilNs < 0;
+    }
+
     void connected() {
         connected = true;
         answeredId = askedId;
@@ -61,6 +71,9 @@ final class VenueHealth {
     }
 
     void disconnected() {
+        if (connected) {
+            awaitedUntilNs = time.nowNs() + LOGON_AWAITED_NS;
+        }
         connected = false;
         expectedUntilNs = time.nowNs() + RECONNECT_NS;
     }

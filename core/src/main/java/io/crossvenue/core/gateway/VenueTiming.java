@@ -12,13 +12,18 @@ public final class VenueTiming {
     private static final long STATUS_LAG_MAX_MICROS = 5_000_000;
 
     /** So many slow trips, one after the other, show that the venue has changed. One stall delays only one of them. */
-    private static final int SLOW_TRIPS = 3;
+    public static final int SLOW_TRIPS = 3;
+
+    /** Only a message can show that a venue has become quicker, so old trips must not keep every child from it. */
+    private static final long TRIPS_BIND_NS = 60_000 * Time.MILLIS;
 
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
     final RecentTrips recent = new RecentTrips();
     private int slowTrips;
     private long leastSlowNs;
     private long slowTripEndedNs;
+    private long lastTripNs;
+    private long lastTripEndedNs;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
     private long earlierOffsetMicros = Long.MIN_VALUE;
@@ -36,6 +41,13 @@ public final class VenueTiming {
     /** The median: 0 until there are enough samples, and never the guess. */
     public long measuredRoundTripNs() {
         return roundTrips.measured() ? roundTrips.at(0.5) : 0;
+    }
+
+    /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */
+    long quickRoundTripNs(long nowNs) {
+        return nowNs - lastTripEndedNs < TRIPS_BIND_NS && roundTrips.measured()
+                ? Math.min(lastTripNs, roundTrips.at(0.1))
+                : 0;
     }
 
     /** How far behind its engine the venue's status answers are. */
@@ -63,6 +75,8 @@ public final class VenueTiming {
 
     void roundTrip(long sentNs, long nowNs) {
         recent.add(sentNs, nowNs);
+        lastTripNs = nowNs - sentNs;
+        lastTripEndedNs = nowNs;
         noticeSlowness(sentNs, nowNs);
         roundTrip(nowNs - sentNs);
     }

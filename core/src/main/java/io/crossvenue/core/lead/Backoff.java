@@ -1,6 +1,8 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.VenueTiming;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -31,6 +33,9 @@ final class Backoff {
     /** Failures in a row on each venue, the venue that failed longest ago first. */
     private final Map<String, Integer> failures = new LinkedHashMap<>(0);
 
+    /** On each venue, the children in a row that did not arrive by their deadlines. */
+    private final Map<String, Integer> late = new HashMap<>(0);
+
     private int inARow;
     private int tries;
     private long lastNs;
@@ -44,7 +49,15 @@ final class Backoff {
         lastNs = nowNs;
     }
 
+    /** The router chose the deadline, so this is no failure of the venue's until its delay could have been learned anew. */
+    void missedDeadline(String venue, long nowNs) {
+        if (late.merge(venue, 1, Integer::sum) > VenueTiming.SLOW_TRIPS) {
+            failed(venue, nowNs);
+        }
+    }
+
     void taken(String venue) {
+        late.remove(venue);
         failures.remove(venue);
         inARow = 0;
         tries = failures.isEmpty() ? 0 : tries;

@@ -71,7 +71,10 @@ final class ChildEnds {
         boolean dropped = withdrawn && !asked && (expiry == 0 || venueMicros < expiry);
         boolean refused = child.state() == ChildState.REJECTED || child.state() == ChildState.LOST;
         boolean shortLived = child.filled() == 0 && child.endedAtMicros() - child.createdAtMicros() < SHORT_LIFE_MICROS;
-        if (refused || (dropped && shortLived)) {
+        long deadline = child.intent().lastEntryMicros();
+        if (refused && deadline != 0 && venueMicros >= deadline) {
+            work.backoff.missedDeadline(child.venue(), time.nowNs());
+        } else if (refused || (dropped && shortLived)) {
             work.backoff.failed(child.venue(), time.nowNs());
         } else if (child.state() != ChildState.ABANDONED) {
             work.backoff.taken(child.venue());

@@ -5,6 +5,7 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -286,14 +287,18 @@ final class ChildRecalls {
                     order,
                     work,
                     child.atRisk(),
-                    book -> !reaches(order, child, book) && scheduler.usable(order, work, book),
+                    book -> !reaches(order, child, book)
+                            && scheduler.usable(order, work, book)
+                            && scheduler.counts(order, work, book),
                     null);
             List<Offer> legs = Planner.split(choice.offers(), order.terms().side(), child.atRisk());
             if (worthMoving(order, work, child, legs)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
+                // It is in doubt, since the child may fill before its cancel arrives.
                 work.moving = true;
-                legs.forEach(leg -> liquidity.claim(order.id(), null, order, leg));
+                Turn turn = liquidity.turn(order);
+                legs.forEach(leg -> liquidity.claim(order.id(), turn, order, leg));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
             }

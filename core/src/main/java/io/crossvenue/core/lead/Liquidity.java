@@ -39,6 +39,7 @@ final class Liquidity {
     private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
     final RestingSizes restingSizes = new RestingSizes(this);
+    final VenueQueues queues = new VenueQueues();
 
     private final Market market;
     private final RefusedTerms refusedTerms;
@@ -188,13 +189,21 @@ final class Liquidity {
         return availability(book) == Availability.READY;
     }
 
-    /** Whether an order that may wait this long plans on the book's size. Quotes and orders both go by it. */
-    boolean counts(Book book, long waitNs) {
+    /** Whether the book is known, and its venue should soon take children again. */
+    boolean expected(Book book) {
+        return book.state() == Book.State.OPEN
+                && mayTrade(book)
+                && gateway(book).expected();
+    }
+
+    /**
+     * Whether an order that may wait this long plans on the book's size. It does not if the older orders that wait there
+     * need all of the venue's messages in that time. Quotes and orders both go by it.
+     */
+    boolean counts(Book book, long order, long waitNs) {
         return ready(book)
-                || (waitNs > 0
-                        && book.state() == Book.State.OPEN
-                        && mayTrade(book)
-                        && gateway(book).expected());
+                || (expected(book)
+                        && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
     }
 
     /** A turn after every one so far. */

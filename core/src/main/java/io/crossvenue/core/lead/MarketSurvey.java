@@ -44,7 +44,9 @@ final class MarketSurvey {
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
     Stop shortfall(Order order, SteppingAside.Choice choice, Predicate<Book> usable) {
         List<Book> chosen = liquidity.books(order);
-        if (chosen.stream().noneMatch(liquidity::ready)) {
+        if (chosen.stream()
+                .noneMatch(book -> liquidity.ready(book)
+                        || (liquidity.expected(book) && liquidity.gateway(book).loggedOn()))) {
             return chosen.stream().anyMatch(book -> book.state() == Book.State.OPEN && liquidity.halted(book))
                     ? Stop.VENUES_HALTED
                     : Stop.NO_VENUE;
@@ -88,6 +90,7 @@ final class MarketSurvey {
     }
 
     boolean inReach(Book book, Terms terms) {
-        return liquidity.counts(book, OrderWork.waitForNs(terms, proposals.atMicros()));
+        return liquidity.counts(book, VenueQueues.NEWEST, OrderWork.waitForNs(terms, proposals.atMicros()))
+                && liquidity.gateway(book).expiry().mayTake(terms, OrderWork.firstRoundNs(terms));
     }
 }

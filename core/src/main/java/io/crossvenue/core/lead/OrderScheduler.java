@@ -3,9 +3,11 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's {@link OrderWork} for each open order: which venues it may use now, and when it is next looked at. */
@@ -41,9 +43,22 @@ final class OrderScheduler {
 
     /** Whether the book's size counts in the order's split: it is usable, or the order has time to wait until it is. */
     boolean counts(Order order, OrderWork work, Book book) {
-        return liquidity.counts(book, work.waitLeftNs(order, time))
-                && welcome(order, work, book)
-                && !pausesTaking(order, work);
+        return liquidity.counts(book, order.number(), work.waitLeftNs(order, time)) && mayTake(order, work, book);
+    }
+
+    /** Whether a venue that should soon take children again has size for the order, however many others wait for it. */
+    boolean hasSizeToAwait(Order order, OrderWork work) {
+        Predicate<Book> awaited = book -> liquidity.expected(book) && mayTake(order, work, book);
+        return !liquidity
+                .offers(order.key().contract(), order.terms(), order.free(), awaited, null)
+                .isEmpty();
+    }
+
+    private boolean mayTake(Order order, OrderWork work, Book book) {
+        Terms terms = order.terms();
+        return welcome(order, work, book)
+                && !pausesTaking(order, work)
+                && liquidity.gateway(book).expiry().mayTake(terms, work.sendForNs(terms, time.nowNs()));
     }
 
     /** An order that does not wait for size is soon over in any case. */

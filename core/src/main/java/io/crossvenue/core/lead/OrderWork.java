@@ -30,8 +30,8 @@ final class OrderWork {
     final Backoff backoff = new Backoff();
     /** Its legs that wait for the desk's resting orders to get out of their way. */
     final List<SteppingAside.Wait> waits = new ArrayList<>(0);
-    /** The venues where that took too long. */
-    final List<String> waitedInVain = new ArrayList<>(0);
+    /** Those that took too long. It waits no more on their venues until their children have left after all. */
+    final List<SteppingAside.Wait> waitedInVain = new ArrayList<>(0);
     /** The children for which it shows as paused. Each stays here until its venue has answered. */
     final List<String> unanswered = new ArrayList<>(0);
 
@@ -107,6 +107,15 @@ final class OrderWork {
     }
 
     boolean waitsAt(String venue) {
+        return anyAt(waits, venue);
+    }
+
+    boolean waitedInVainAt(String venue) {
+        waitedInVain.removeIf(wait -> wait.children().isEmpty());
+        return anyAt(waitedInVain, venue);
+    }
+
+    private static boolean anyAt(List<SteppingAside.Wait> waits, String venue) {
         for (int i = 0; i < waits.size(); i++) {
             if (waits.get(i).way().venue().equals(venue)) {
                 return true;
@@ -126,12 +135,21 @@ final class OrderWork {
 
     /** How long a child that is proposed now may wait to be written. */
     long sendForNs(Terms terms, long nowNs) {
+        return unlessUntimed(terms, Math.max(timeLeftNs(terms, nowNs), arrival == null ? 0 : FIRST_ROUND_NS));
+    }
+
+    /** The same for a new order. */
+    static long firstRoundNs(Terms terms) {
+        return unlessUntimed(terms, Math.max(workForNs(terms), FIRST_ROUND_NS));
+    }
+
+    private static long unlessUntimed(Terms terms, long leftNs) {
         if (!terms.immediate()) {
             return VenueExpiry.UNLIMITED;
         } else if (terms.options().workForMillis() == 0) {
             return WORK_FOR_NS; // It asks for one round, and names no time.
         }
-        return Math.max(timeLeftNs(terms, nowNs), arrival == null ? 0 : FIRST_ROUND_NS);
+        return leftNs;
     }
 
     long timeLeftNs(Terms terms, long nowNs) {

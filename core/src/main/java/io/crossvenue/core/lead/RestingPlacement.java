@@ -147,7 +147,8 @@ final class RestingPlacement {
     boolean couldReturn(Order order, Child child) {
         Terms terms = order.terms();
         Own ours = Liquidity.ownChild(order, child);
-        long size = child.atRisk() + order.free();
+        Terms wanted = order.amending();
+        long size = child.atRisk() + order.free() - (wanted == null ? 0 : Math.max(0, terms.size() - wanted.size()));
         Book own = liquidity.bookOf(order, child);
         if (own != null && size >= liquidity.rules(own).minRestingSize()) {
             return true;

@@ -37,6 +37,9 @@ final class Routing {
     /** A remainder does not rest while children this young may still add to it. */
     private static final long TAKER_AGE_MICROS = 100_000;
 
+    /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
+    private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
+
     final MarketSurvey survey;
     final ChildRecalls recalls;
     final ChildEnds ends;
@@ -330,10 +333,12 @@ final class Routing {
         if (OrderWork.patient(order.terms())) {
             // New size wakes it, but a claim that runs out changes no book.
             scheduler.later(order, work, leftNs);
-            if (liquidity.awaitsFeeds(order)) {
+            if (liquidity.awaitsFeeds(order) || scheduler.hasSizeToAwait(order, work)) {
                 shares.lookAgain(order, work);
             }
         } else if (leftNs > 0 && worthAnotherLook(order)) {
+            shares.lookAgain(order, work);
+        } else if (leftNs > LAST_LOOK_NS && scheduler.hasSizeToAwait(order, work)) {
             shares.lookAgain(order, work);
         } else if (hasOpenChild(order)) {
             return;

@@ -107,7 +107,7 @@ final class SteppingAside {
                 order.terms(),
                 wanted,
                 usable,
-                book -> work.waitedInVain.contains(book.venue()) ? 0 : waitNs,
+                book -> work.waitedInVainAt(book.venue()) ? 0 : waitNs,
                 doubting);
     }
 
@@ -201,7 +201,7 @@ final class SteppingAside {
         work.waits.removeIf(wait -> {
             boolean late = !wait.children.isEmpty() && time.nowNs() - wait.untilNs >= 0;
             if (late && order.terms().immediate()) {
-                work.waitedInVain.add(wait.way.venue());
+                work.waitedInVain.add(wait);
             }
             if (!all && !late && !wait.children.isEmpty()) {
                 return false;
@@ -303,7 +303,7 @@ final class SteppingAside {
             return -1;
         } else if (leaving.containsKey(child.id()) || gateway.cancelling(child.id())) {
             return 0;
-        } else if (resting.amending() != null || !RestingPlacement.hasChildToSpare(resting)) {
+        } else if (!RestingPlacement.hasChildToSpare(resting)) {
             return -1;
         }
         Child open = Objects.requireNonNull(resting.child(child.id()));

@@ -59,6 +59,7 @@ final class WaitingShares {
             work.share.waits = false;
             work.share.doubts = false;
             liquidity.own(order.key().contract()).release(owner(order));
+            liquidity.queues.leaveAll(order.number());
         }
     }
 
@@ -103,6 +104,7 @@ final class WaitingShares {
     void awaitVenue(Order order, OrderWork work, Offer leg) {
         lookAgain(order, work);
         liquidity.claim(owner(order), null, order, leg);
+        liquidity.queues.join(leg.venue(), order.number());
     }
 
     /** Has the order looked at again soon, for a change that nothing announces. */

@@ -20,6 +20,7 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -81,7 +82,66 @@ class BusyVenueTest {
         stayBusyFor(200);
 
         assertThat(venuesOf(dearer)).containsExactly("B");
+        assertThat(shard.order(unfilled).stop()).isNull();
+
+        stayBusyFor(320);
+
         assertThat(shard.order(unfilled).stop()).isEqualTo(Stop.VENUE_UNAVAILABLE);
+    }
+
+    @Test
+    void noMoreOrdersWaitThanTheVenueHasMessagesForInTheirTime() {
+        shard.a.asks(5_000, 10_000);
+        Terms terms = terms(BUY, 10, 8_000, IOC);
+
+        List<Long> orders =
+                Stream.generate(() -> shard.submit(terms)).limit(200).toList();
+
+        // 97% of 20 messages a second, for 4.5 s.
+        assertThat(orders.subList(0, 88)).allMatch(order -> venuesOf(order).isEmpty());
+        assertThat(shard.b.orders).hasSize(112);
+        assertThat(shard.leader.quote("C", terms).legs())
+                .extracting(Quote.Leg::venue)
+                .containsExactly("B");
+        assertThat(venuesOf(shard.submit(terms(BUY, 10, 8_000, GTC)))).isEmpty();
+    }
+
+    @Test
+    void aQueueThatStandsStillLosesItsNewestOrdersFirst() {
+        shard.a.asks(5_000, 10_000);
+        List<Long> orders = Stream.generate(() -> shard.submit(terms(BUY, 10, 8_000, IOC)))
+                .limit(30)
+                .toList();
+
+        for (int waited = 0; waited < 3_500; waited += 20) {
+            stayBusyFor(20);
+            shard.b.answersEveryQuery();
+        }
+
+        assertThat(orders.subList(0, 20)).allMatch(order -> venuesOf(order).isEmpty());
+        assertThat(orders.subList(20, 30)).allMatch(order -> venuesOf(order).equals(List.of("B")));
+    }
+
+    @Test
+    void anOrderWithNowhereElseToGoWaitsBehindAnyQueue() {
+        shard.a.asks(5_000, 10_000);
+        Terms terms = terms(BUY, 10, 6_000, IOC);
+        List<Long> ahead = Stream.generate(() -> shard.submit(terms)).limit(100).toList();
+        long last = shard.submit(terms);
+
+        ahead.forEach(shard::cancel);
+        shard.waitMillis(2_000);
+
+        assertThat(venuesOf(last)).containsExactly("A");
+    }
+
+    @Test
+    void aVenueThatIsOnlyBusyIsNotCalledOutOfReach() {
+        long order = shard.submit(TestOrders.on("A", terms(BUY, 50, 6_000, IOC)));
+
+        stayBusyFor(4_920);
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.VENUE_UNAVAILABLE);
     }
 
     @Test

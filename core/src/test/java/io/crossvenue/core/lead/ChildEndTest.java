@@ -91,7 +91,7 @@ class ChildEndTest {
         shard.a.asks(5_000, 100_000);
         for (int i = 0; i < 4; i++) {
             shard.buy(TimeInForce.IOC);
-            shard.waitMillis(4_000);
+            shard.waitMillis(280);
             shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x" + i, 100));
         }
 

@@ -29,6 +29,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
@@ -164,6 +165,22 @@ class OwnOrdersTest {
         assertThat(shard.a.orders).hasSize(1);
         assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().size()))
                 .containsExactly(6_200, 90L);
+    }
+
+    @Test
+    void aTakerThatWaitedInVainAsksAgainOnceTheVenueHasAnswered() {
+        colleagueInFront();
+        VenueOrder resting = shard.a.child();
+        Terms terms = on("A", terms(BUY, 10, 7_500, IOC));
+        shard.submit(terms.with(terms.options().withWorkForMillis(15_000)));
+        shard.waitMillis(3_000);
+
+        tell(shard.a, resting, CANCELLED, "");
+        shard.waitMillis(5);
+
+        assertThat(shard.a.orders)
+                .extracting(VenueOrder::side, VenueOrder::price)
+                .contains(tuple(BUY, 5_500));
     }
 
     @Test

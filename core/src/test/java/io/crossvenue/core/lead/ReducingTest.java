@@ -1,17 +1,22 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,6 +127,41 @@ class ReducingTest {
 
         assertThat(shard.ledger.history().loss()).contains("has reduced");
         assertThat(shard.a.orders.size() + shard.b.orders.size()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aChildThatIsBeingReducedStepsAsideAndRestsAgainWithItsNewSize(boolean confirmedFirst) {
+        shard.a.shows(true, 5_100, 1_000);
+        shard.b.shows(true, 4_900, 1_000);
+        shard.amend(order, new Amendment("r1", 40, 0));
+
+        shard.submit(TestOrders.terms(Side.SELL, 1_000, 3_000, TimeInForce.GTC));
+        assertThat(shard.b.orders).isEmpty();
+        if (confirmedFirst) {
+            confirm(40);
+        }
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.a.reports(ChildState.FILLED, 1_000, new Execution("x", 5_100, 1_000, 0));
+        shard.waitMillis(300);
+
+        assertThat(Stream.concat(shard.a.orders.stream(), shard.b.orders.stream()))
+                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::size)
+                .containsExactly(
+                        tuple(Side.BUY, 5_200, 100L), tuple(Side.SELL, 5_100, 1_000L), tuple(Side.BUY, 5_200, 40L));
+    }
+
+    @Test
+    void aChildThatCouldNotRestAgainWithItsNewSizeStaysForASmallGain() {
+        shard.a.shows(true, 5_000, 1_000);
+        shard.b.shows(true, 4_900, 1_000);
+        shard.amend(order, new Amendment("r1", 3, 0));
+        List.of("A", "B").forEach(venue -> shard.market.feed(venue).publish(0, new ListingTerms(100, 5, null)));
+
+        shard.submit(TestOrders.terms(Side.SELL, 100, 3_000, TimeInForce.IOC));
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(shard.b.child().price()).isEqualTo(4_900);
     }
 
     private void confirm(long size) {

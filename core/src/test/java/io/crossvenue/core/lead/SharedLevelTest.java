@@ -72,6 +72,27 @@ class SharedLevelTest {
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_000, 5_100, 5_100);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 5000", "false, 7000"})
+    void sizeThatARestingOrderIsComingBackForIsInDoubt(boolean fillsWhereItIs, int price) {
+        shard.restOnA();
+        shard.b.asks(7_000, 100);
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(5);
+        assertThat(shard.a.cancels).hasSize(1);
+        long later = shard.submit(terms(Side.BUY, 100, 8_000, TimeInForce.GTC));
+        assertThat(pricesOf(later)).isEmpty();
+
+        if (fillsWhereItIs) {
+            shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        } else {
+            shard.a.reports(ChildState.CANCELLED, 0);
+        }
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(later)).containsExactly(price);
+    }
+
     @Test
     void aShareThatWaitsForAClaimKeepsItsFallbackFromLaterOrders() {
         shard.a.asks(5_000, 100);

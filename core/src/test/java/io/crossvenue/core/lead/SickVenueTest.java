@@ -18,6 +18,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A is a cent cheaper than B, and has been answering in 2 ms. */
@@ -56,6 +57,19 @@ class SickVenueTest {
         shard.waitMillis(5);
 
         assertThat(venuesOf(order)).containsExactly("A");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"200, A", "1900, A", "2100, B"})
+    void aVenueThatHasDroppedItsSessionIsWaitedForAsLongAsABrokenFeed(int awayMillis, String venue) {
+        shard.a.drop();
+        long order = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(awayMillis);
+
+        shard.a.logOn();
+        shard.waitMillis(5);
+
+        assertThat(venuesOf(order)).containsExactly(venue);
     }
 
     @Test

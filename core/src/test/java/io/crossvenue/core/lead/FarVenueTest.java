@@ -1,0 +1,102 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.ScriptedVenue.fill;
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.TimeInForce.GTD;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.venue.Guarantees;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A's round trip is 400 ms, and it is cheaper than B. */
+class FarVenueTest {
+    private TestShard shard = new TestShard(Finality.ORDERED);
+
+    @ParameterizedTest
+    @CsvSource({
+        "DEADLINE, false, 390, B", "DEADLINE, false, 410, A",
+        "ORDERED, true, 390, B", "ORDERED, true, 410, A",
+        "ORDERED, false, 190, B", "ORDERED, false, 210, A"
+    })
+    void anOrderAndItsQuoteCountOnlyAVenueThatAChildWouldReachInTime(
+            Finality finality, boolean keepsExpiry, int millis, String venue) {
+        shard = new TestShard(finality);
+        shard.a.guarantees = keepsExpiry ? Guarantees.ALL.withExpiry(1).withImmediateExpiry(true) : Guarantees.ALL;
+        learnTheTrip();
+        shard.b.asks(5_100, 1_000_000);
+
+        for (Terms terms : List.of(workingFor(millis), expiringIn(millis))) {
+            assertThat(shard.leader.quote("C", terms).legs())
+                    .extracting(Quote.Leg::venue)
+                    .containsExactly(venue);
+            assertThat(venuesOf(shard.submit(terms))).containsExactly(venue);
+        }
+    }
+
+    @Test
+    void noChildRestsWhereItWouldArriveAfterTheExpiry() {
+        learnTheTrip();
+
+        long order = shard.submit(TestOrders.on("A", expiringIn(150)));
+        shard.waitMillis(200);
+
+        assertThat(venuesOf(order)).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"90, 1", "110, 0"})
+    void aLateCommitSendsNothingThatWouldArriveAfterTheExpiry(long commitMillis, int sent) {
+        learnTheTrip();
+        shard.a.orders.clear();
+        shard.logStalled = true;
+        shard.submit(TestOrders.on("A", expiringIn(300)));
+        shard.waitMillis(commitMillis);
+
+        shard.logStalled = false;
+        shard.commit();
+
+        assertThat(shard.a.orders).hasSize(sent);
+    }
+
+    @Test
+    void aVenueThatOnlyShortOrdersWantIsTriedAgainAfterAMinute() {
+        learnTheTrip();
+        shard.b.asks(5_100, 1_000_000);
+        shard.waitMillis(60_000);
+
+        assertThat(venuesOf(shard.submit(workingFor(150)))).containsExactly("A");
+    }
+
+    private void learnTheTrip() {
+        shard.a.asks(5_000, 1_000_000);
+        for (int i = 0; i < 8; i++) {
+            shard.buy(IOC);
+            shard.waitMillis(400);
+            shard.a.reports(ChildState.FILLED, 100, fill("x" + i, 100));
+        }
+    }
+
+    private static Terms workingFor(int millis) {
+        Terms terms = terms(BUY, 100, 5_200, IOC);
+        return terms.with(terms.options().withWorkForMillis(millis));
+    }
+
+    private Terms expiringIn(int millis) {
+        return new Terms(BUY, Outcome.YES, 100, 5_200, GTD, shard.time.wallMicros() + millis * 1_000L);
+    }
+
+    private List<String> venuesOf(long order) {
+        return shard.order(order).children().stream().map(Child::venue).toList();
+    }
+}
