@@ -11,8 +11,11 @@ final class CancelForecast {
     /** A child can fill for this long after its expiry, while it waits for the leader. */
     private static final long LEADER_GRACE_MICROS = 250_000;
 
-    /** A venue's limit lets about this much of its rate through at once. */
-    private static final long VENUE_BURST_MICROS = 1_000_000;
+    /**
+     * At {@link #VENUE_SHARE} this is a quarter of a second's messages. That many can go by the expiry: those that
+     * waiting children must leave unspent, and those of the 100 ms by which the cancels start ahead.
+     */
+    private static final long VENUE_BURST_MICROS = 500_000;
 
     /** Other orders need messages too. */
     private static final double VENUE_SHARE = 0.5;

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -22,7 +23,10 @@ import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
@@ -79,18 +83,67 @@ class EarlyWithdrawalsTest {
     }
 
     @Test
-    void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelInASecond() {
+    void aVenueWithATightLimitIsLeftNoMoreThanItCanCancelAtOnce() {
         shard = withLimit(200);
         for (int i = 0; i < 200; i++) {
             rest(1, 3_000, expiry);
             shard.waitMillis(10);
         }
 
-        runUntil(expiry - 2 * SECOND);
+        runUntil(expiry - 5 * SECOND / 2);
         assertThat(withdrawn()).isEmpty();
         runUntil(expiry - SECOND / 50);
 
-        assertThat(200 - withdrawn().size()).isBetween(90, 100);
+        assertThat(200 - withdrawn().size()).isBetween(40, 50);
+    }
+
+    @Test
+    void everyCancelLeavesByTheExpiryThoughOtherOrdersSpendTheVenuesMessages() {
+        assertThat(lateBesideTakers(true)).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Urgent queries may spend the messages that the last cancels were planned on",
+            withExceptions = MultipleFailuresError.class)
+    void everyCancelLeavesByTheExpiryThoughQueriesSpendTheVenuesMessages() {
+        List<String> late = lateBesideTakers(false);
+
+        assertSoftly(promise -> promise.assertThat(late).isEmpty());
+    }
+
+    /** The children of a crowd whose cancels have not been sent by its expiry. Takers that do not end are asked about. */
+    private List<String> lateBesideTakers(boolean takersEnd) {
+        List<String> late = new ArrayList<>();
+        crowdOnATightVenue()
+                .forEach(
+                        number -> late.add(shard.order(number).children().get(0).id()));
+        int answered = late.size();
+        int cancelled = 0;
+        for (long left; (left = expiry - shard.time.wallMicros()) > 0; shard.waitMillis(2)) {
+            if (left == SECOND / 2) {
+                shard.a.asks(5_000, 1_000_000);
+                IntStream.range(0, 250).forEach(i -> shard.buy(TimeInForce.GTC));
+            }
+            for (; cancelled < shard.a.cancels.size(); cancelled++) {
+                shard.a.tells(shard.a.cancels.get(cancelled).childId(), ChildState.CANCELLED);
+            }
+            for (; answered < shard.a.orders.size(); answered++) {
+                shard.a.says(new VenueReport.Found(
+                        shard.a.orders.get(answered).childId(),
+                        shard.a.now(),
+                        0,
+                        shard.a.now(),
+                        takersEnd ? ChildState.FILLED : ChildState.WORKING,
+                        takersEnd ? 100 : 0,
+                        takersEnd ? List.of(ScriptedVenue.fill("x" + answered, 100)) : List.of(),
+                        VenueReport.Trouble.NONE,
+                        ""));
+            }
+            shard.a.answersEveryQuery();
+        }
+        shard.a.cancels.forEach(child -> late.remove(child.childId()));
+        return late;
     }
 
     @Test
