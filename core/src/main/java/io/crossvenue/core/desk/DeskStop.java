@@ -1,7 +1,9 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -37,32 +39,44 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
         return new DeskStop(token, by, date, Math.max(seenRevision, revision), change);
     }
 
-    /** The revision with which shard 0 saves it. */
+    /** The revision with which shard 0 saves it. It is refused while a restore has taken its name, or it would end as nothing. */
     public Revision savedAfter(Desk desk, long atMicros) {
+        if (!isNamedIn(desk)) {
+            throw new Refusal(
+                    Refusal.Kind.UNAVAILABLE, "shard 0 lacks what this stop names, and has not been repaired yet");
+        }
         DeskChange late = new DeskChange.Together(List.of(new DeskChange.Late(date.latestMicros()), effectOn(desk)));
         return Revision.following(desk.version(), token, by, atMicros, late).with(date);
+    }
+
+    private boolean isNamedIn(Desk desk) {
+        return change instanceof DeskChange.SetKill set
+                ? desk.knows(set.kill())
+                : desk.trader(((DeskChange.RevokeKey) change).trader()) != null;
     }
 
     /** What is left of it after the changes that were asked for later. It is nothing while the desk lacks its name. */
     DeskChange effectOn(Desk desk) {
         Stream<Revision> later = desk.past().after(seenRevision).stream()
-                .filter(revision -> revision.dated().earliestMicros() > date.latestMicros());
-        DeskChange nothing = new DeskChange.Together(List.of());
+                .filter(revision -> revision.dated().earliestMicros() > date.latestMicros())
+                .filter(revision -> !revision.by().equals(DeskRepair.AUTHOR));
+        if (!isNamedIn(desk)) {
+            return new DeskChange.Together(List.of());
+        }
         if (change instanceof DeskChange.SetKill set) {
             DeskChange lift = new DeskChange.SetKill(set.kill(), false);
-            return !desk.knows(set.kill())
-                    ? nothing
-                    : later.filter(revision -> DeskChanges.each(revision.change(), DeskChange.SetKill.class)
-                                    .anyMatch(lift::equals))
-                            .findFirst()
-                            .<DeskChange>map(lifted -> new DeskChange.MissedKill(set.kill(), lifted.atMicros()))
-                            .orElse(set);
+            return later.filter(revision -> DeskChanges.each(revision.change(), DeskChange.SetKill.class)
+                            .anyMatch(lift::equals))
+                    .findFirst()
+                    .<DeskChange>map(lifted -> new DeskChange.MissedKill(set.kill(), lifted.atMicros()))
+                    .orElse(set);
         }
         DeskChange.RevokeKey revoke = (DeskChange.RevokeKey) change;
-        Trader trader = desk.trader(revoke.trader());
-        if (trader == null || !revoke.keyHash().isEmpty()) {
-            return trader == null ? nothing : revoke;
+        if (!revoke.keyHash().isEmpty()) {
+            // A restored desk may not hold the key, and its repair must not bring it back.
+            return new DeskChange.Together(List.of(revoke, new DeskChange.PutRevokedKeys(List.of(revoke.keyHash()))));
         }
+        Trader trader = Objects.requireNonNull(desk.trader(revoke.trader()));
         Set<String> newer = later.flatMap(revision -> DeskChanges.keysGiven(revision.change()))
                 .collect(Collectors.toSet());
         return trader.keyHashes().stream().noneMatch(newer::contains)

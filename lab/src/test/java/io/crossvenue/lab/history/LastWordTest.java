@@ -178,6 +178,20 @@ class LastWordTest {
     }
 
     @Test
+    void aKillThatLooksLikeARepeatIsNotConfirmedOnceItHasBeenLifted() {
+        routers.runFor(1_000);
+        long decidedMicros = arrivedNow().date().earliestMicros();
+        routers.result(change(quick, KILL, arrivedNow().decidedAt(decidedMicros)));
+        assertThat(routers.result(change(quick, KILL, arrivedNow().decidedAt(decidedMicros)))
+                        .kills())
+                .isNotEmpty();
+        routers.result(change(quick, RESUME, arrivedNow().decidedAt(decidedMicros)));
+
+        assertThat(routers.refusal(change(quick, KILL, arrivedNow().decidedAt(decidedMicros))))
+                .isEqualTo(Kind.OVERTAKEN);
+    }
+
+    @Test
     void aRepeatedResumeIsSavedOnceAndLiftsNoLaterKill() {
         routers.ask(front -> front.change("ops", KILL));
         routers.runFor(100);

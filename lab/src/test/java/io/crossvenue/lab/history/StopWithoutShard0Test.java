@@ -94,6 +94,22 @@ class StopWithoutShard0Test {
     }
 
     @Test
+    void whatOnlyShard0SavedReachesAShardThatWasAwayThroughARouterThatLeadsNothing() {
+        Routers.Node bystander = at(2);
+        homes(2).stream().skip(1).forEach(node -> node.host.kill());
+        crash(1);
+        assertThat(shardsWith(bystander.send(front -> front.change("operator", KILL))))
+                .containsExactly(0);
+        crash(0);
+
+        restart(1);
+
+        assertThat(routers.refusal(submit(1, "later"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        assertThat(routers.result(bystander.send(front -> front.health(1))).kills())
+                .containsExactly(ANNS_SWITCH);
+    }
+
+    @Test
     void aLaterLiftStandsAndTheKillStillCancelsWhatCameBeforeIt() {
         crash(0);
         crash(2);

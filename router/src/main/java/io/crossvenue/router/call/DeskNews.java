@@ -6,6 +6,9 @@ import io.crossvenue.core.desk.Revision;
 
 /** What passes between a router and a replica about the desk. They take turns, and the router begins. */
 public sealed interface DeskNews {
+    /** In place of a shard's number: a router's own copy of the desk. */
+    int COPY = -1;
+
     static String service(int shard) {
         return "desk-" + shard;
     }

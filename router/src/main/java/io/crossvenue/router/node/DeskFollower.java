@@ -7,13 +7,17 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.DeskNews;
 import io.crossvenue.router.call.Inbox;
+import io.crossvenue.router.shard.desk.DeskSource;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -30,6 +34,9 @@ final class DeskFollower {
     private final BiConsumer<String, DeskChange> reviser;
     private final List<Consumer<Desk>> listeners = new ArrayList<>();
     private final Set<Source> ofShard0 = new LinkedHashSet<>();
+    /** A router's first desk comes from a shard, since another router's copy can be of any age. */
+    private final Set<Source> unasked = new LinkedHashSet<>();
+
     private Desk desk = Desk.EMPTY;
 
     DeskFollower(Loop loop, BiConsumer<String, DeskChange> reviser) {
@@ -46,9 +53,21 @@ final class DeskFollower {
         return new Source(shard);
     }
 
+    /** Exchanges newer revisions with the other routers, so that they reach a shard which was away while shard 0 is down. */
+    void share(Peers peers, int self) {
+        DeskSource own = new DeskSource(loop, DeskNews.COPY, () -> desk, () -> true);
+        listen(newer -> own.publish());
+        String service = DeskNews.service(DeskNews.COPY);
+        peers.serve(service, loop, () -> source(DeskNews.COPY));
+        // The one who offers dials, since a router that has yet to be added takes calls, and nobody dials it.
+        peers.keepLinked(now -> Placement.without(now.inUse(), self), service, loop, router -> own.accept());
+    }
+
     private void adopt(Desk newer, int fromShard) {
         desk = newer;
         listeners.forEach(listener -> listener.accept(newer));
+        unasked.forEach(source -> source.ask(Objects.requireNonNull(source.current)));
+        unasked.clear();
         if (fromShard != 0) {
             loop.schedule(REPAIR_WAIT_NS, () -> List.copyOf(ofShard0).forEach(source -> source.tellOf(newer)));
         }
@@ -78,7 +97,11 @@ final class DeskFollower {
             if (shard == 0) {
                 ofShard0.add(this);
             }
-            ask(link);
+            if (shard == DeskNews.COPY && desk.revision() == 0) {
+                unasked.add(this);
+            } else {
+                ask(link);
+            }
         }
 
         @Override
@@ -102,6 +125,7 @@ final class DeskFollower {
         protected void unlinked(Link link) {
             current = null;
             ofShard0.remove(this);
+            unasked.remove(this);
             slices.clear();
         }
 

@@ -104,6 +104,9 @@ public final class Router {
                                     DeskNews.service(shard),
                                     control,
                                     router -> desk.source(shard)));
+            if (membership.shards() > 1) {
+                desk.share(replication.peers(), membership.self());
+            }
             placement.follow(control, now -> hold(now).forEach(this::start));
         });
         replication.whenIdentified(identity::complete);

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
@@ -63,6 +64,7 @@ public final class DeskKeeper {
     public DeskVersion revise(long token, String by, DeskChange change, LastWord lastWord) {
         DeskVersion earlier = token == 0 ? null : own().past().madeBy(token);
         if (earlier != null) {
+            requireStillInForce(earlier, change);
             return earlier;
         }
         DeskChange whole = change instanceof DeskChange.Staged staged
@@ -80,7 +82,11 @@ public final class DeskKeeper {
     /** Shard 0 saves a stop as a revision. Any other shard keeps it beside its desk until that revision arrives. */
     public void take(Call.TakeStop call, LastWord lastWord) {
         DeskStop stop = call.stop();
-        if (own().past().madeBy(stop.token()) != null || stop.coveredBy(own().stops())) {
+        DeskVersion earlier = own().past().madeBy(stop.token());
+        if (earlier != null && !call.relayed()) {
+            requireStillInForce(earlier, stop.change());
+        }
+        if (earlier != null || stop.coveredBy(own().stops())) {
             return;
         } else if (ordersRevisions()) {
             propose(stop.savedAfter(own(), term.wallMicros()));
@@ -90,6 +96,19 @@ public final class DeskKeeper {
             DeskBounds.checkStop(own(), stop.change());
         }
         term.leader.propose(new Command.TakeStop(call.relayed() ? stop : stop.seeing(own().revision())));
+    }
+
+    /** What looks like a repeat may be a new decision with the same time, and must not be told that all has stopped. */
+    private void requireStillInForce(DeskVersion saved, DeskChange change) {
+        if (DeskStop.fits(change)
+                && own().past().after(saved.revision()).stream()
+                        .map(Revision::change)
+                        .anyMatch(DeskRows.undoneBy(change))) {
+            throw new Refusal(
+                    Refusal.Kind.OVERTAKEN,
+                    "this was saved in revision " + saved.revision()
+                            + ", and a later change has overtaken it. If it is a new decision, give it a later time");
+        }
     }
 
     /** On shard 0. A ledger stages one change at a time, and two that kept displacing each other would never end. */

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sends every router the committed desk, one revision or slice at a time. Any replica of shard 0 may bring a router up to
  * date. Only a leader answers one whose desk it does not know, since a follower may just be behind. The leaders of
- * other shards stand in after a moment, so that a router can check keys with no replica of shard 0 in reach.
+ * other shards stand in after a moment, so that a router can check keys with no replica of shard 0 in reach. So does each
+ * router's own copy, which may hold a kill that only shard 0 had saved.
  */
 public final class DeskSource {
     private static final long STAND_IN_AFTER_NS = 250 * Time.MILLIS;
@@ -93,6 +94,8 @@ public final class DeskSource {
         @Override
         protected void unlinked(Link link) {
             readers.remove(this);
+            waiting = null;
+            slices.clear();
         }
 
         void offer() {
@@ -115,6 +118,7 @@ public final class DeskSource {
         }
 
         private boolean mayAnswer(boolean newer) {
+
             return shard == 0 ? newer || leads.getAsBoolean() : newer && leads.getAsBoolean();
         }
 
