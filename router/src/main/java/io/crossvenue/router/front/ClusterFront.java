@@ -221,7 +221,7 @@ public final class ClusterFront implements Front {
         return new OrderStream(
                 trader,
                 shards.stream().<OrderStream.Source>map(shard -> shard.reads).toList(),
-                positions(from, StreamPosition.FROM_NOW),
+                from.positions().isEmpty() ? List.of() : positions(from, StreamPosition.FROM_NOW),
                 hold,
                 listener);
     }

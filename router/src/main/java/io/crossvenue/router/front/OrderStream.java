@@ -28,12 +28,16 @@ final class OrderStream implements Front.Subscription {
         long seenVersion();
     }
 
+    /** {@code from} has a position for each source, or is empty for a stream that begins now. */
     OrderStream(String trader, List<Source> sources, List<Long> from, StreamHold hold, Front.StreamListener listener) {
         this.trader = trader;
         this.hold = hold;
         this.listener = listener;
         for (int shard = 0; shard < sources.size(); shard++) {
-            shards.add(new OnShard(sources.get(shard), from.get(shard)));
+            Source source = sources.get(shard);
+            // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be missed.
+            long position = from.isEmpty() ? StreamPosition.openingSince(source.seenVersion()) : from.get(shard);
+            shards.add(new OnShard(source, position));
         }
         listener.opened(cursor());
         shards.forEach(OnShard::lost);
@@ -78,8 +82,8 @@ final class OrderStream implements Front.Subscription {
 
         OnShard(Source source, long from) {
             this.source = source;
-            // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be missed.
-            heard = from == StreamPosition.FROM_NOW ? StreamPosition.openingSince(source.seenVersion()) : from;
+            // Cursors of 0.3.0 can say "now", and nothing tells when that was.
+            heard = from == StreamPosition.FROM_NOW ? StreamPosition.openingSince(0) : from;
             told = heard;
             openedAt = heard < 0 ? StreamPosition.storedAfter(heard) : 0;
         }

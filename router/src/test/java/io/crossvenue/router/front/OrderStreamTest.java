@@ -22,7 +22,7 @@ class OrderStreamTest implements Front.StreamListener {
 
     @Test
     void everyCursorHasARealPositionOnAShardThatHasYetToAnswer() {
-        open(FROM_NOW, FROM_NOW);
+        open();
 
         answering.tell(new Notice.Changes(0, range(1, 2), 510, false));
 
@@ -35,16 +35,17 @@ class OrderStreamTest implements Front.StreamListener {
     }
 
     @Test
-    void anOldCursorThatLeftAShardOutIsCompleted() {
-        open(400, FROM_NOW);
+    void anOldCursorThatLeftAShardOutIsOwedAllThatEndedThere() {
+        open(400L, FROM_NOW);
 
-        assertThat(cursors).containsExactly(List.of(400L, openingSince(700)));
+        assertThat(cursors).containsExactly(List.of(400L, openingSince(0)));
+        assertThat(silent.asked).containsExactly(new Call.Follow("ann", openingSince(0), 0));
         assertThat(answering.asked).containsExactly(new Call.Follow("ann", 400, 0));
     }
 
     @Test
     void aLongOpeningAsksForNothingThatEndedBeforeIt() {
-        open(FROM_NOW, FROM_NOW);
+        open();
 
         answering.tell(new Notice.Changes(0, range(1, 1), 10, true));
 
@@ -52,9 +53,9 @@ class OrderStreamTest implements Front.StreamListener {
         assertThat(cursors).containsOnly(List.of(openingSince(500), openingSince(700)));
     }
 
-    private void open(long first, long second) {
+    private void open(Long... from) {
         StreamHold hold = new StreamHold(new World(1).machine("router").start().newLoop("api"), AnswerOptions.DEFAULT);
-        new OrderStream("ann", List.of(answering, silent), List.of(first, second), hold, this);
+        new OrderStream("ann", List.of(answering, silent), List.of(from), hold, this);
     }
 
     @Override

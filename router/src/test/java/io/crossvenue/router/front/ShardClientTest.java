@@ -13,7 +13,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -256,7 +255,7 @@ class ShardClientTest {
             }
         };
         StreamHold hold = new StreamHold(loop, AnswerOptions.DEFAULT);
-        new OrderStream("ann", List.of(client.reads), List.of(StreamPosition.FROM_NOW), hold, listener);
+        new OrderStream("ann", List.of(client.reads), List.of(), hold, listener);
         leader.confirm(7);
         own.say(new Notice.Changes(own.only().id(), List.of(), 7, false));
         return heard;
