@@ -56,6 +56,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private final CompletableFuture<HttpAnswer> ended = new CompletableFuture<>();
     private final Front.Subscription subscription;
     private @Nullable ServerWebSocket socket;
+    private Cursor reached = Cursor.START;
     private boolean stopped;
     private int seconds;
     private int stalledSeconds;
@@ -113,11 +114,19 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         end(new Problem(400, "the WebSocket handshake failed").answer());
     }
 
+    /** While a shard is down there may be no other message, and a client that moves on needs a cursor. */
+    @Override
+    public void opened(Cursor at) {
+        reached = at;
+        beat();
+    }
+
     @Override
     public void changed(Order order, Cursor after) {
         if (stopped) {
             return;
         }
+        reached = after;
         outbox.add(order, after);
         if (outbox.size() > WAITING_MAX) {
             close(TOO_SLOW, "more than " + WAITING_MAX + " orders are waiting; resume from your last cursor");
@@ -126,6 +135,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
 
     @Override
     public void live(Cursor at) {
+        reached = at;
         if (wantsLive) {
             outbox.addAfterAll(() ->
                     JsonOut.render(at, (out, cursor) -> out.flag("live", true).text("cursor", cursor.text())));
@@ -176,13 +186,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
             }
             return;
         }
-        if (wantsHeartbeat) {
-            outbox.add(
-                    "heartbeat",
-                    () -> JsonOut.render(
-                            apiThread.front(),
-                            (out, front) -> out.flag("heartbeat", true).flag("serving", front.ready())));
-        }
+        beat();
         if (++seconds % PING_SECONDS != 0) {
             return;
         }
@@ -190,6 +194,20 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
             Objects.requireNonNull(socket).writePing(Buffer.buffer(0));
         } else {
             close(SILENT, Pings.UNANSWERED_MAX + " pings were not answered; resume from your last cursor");
+        }
+    }
+
+    /** The cursor is taken now, since orders that come later are written after this heartbeat. */
+    private void beat() {
+        if (wantsHeartbeat) {
+            Cursor at = reached;
+            outbox.add(
+                    "heartbeat",
+                    () -> JsonOut.render(
+                            apiThread.front(),
+                            (out, front) -> out.flag("heartbeat", true)
+                                    .flag("serving", front.ready())
+                                    .text("cursor", at.text())));
         }
     }
 

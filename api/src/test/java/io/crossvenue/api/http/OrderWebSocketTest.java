@@ -56,6 +56,25 @@ class OrderWebSocketTest {
     }
 
     @Test
+    void heartbeatsGiveACursorBeforeAnyOrderAndThenKeepUpWithTheStream() throws Exception {
+        open(server, "?heartbeat=true", builder -> builder.header("Authorization", "Bearer " + ALICE))
+                .request(Long.MAX_VALUE);
+        Front.StreamListener stream = server.front.streams.take();
+        assertThat(cursorOfNext("heartbeat")).isEqualTo(ScriptedFront.OPENED_AT.text());
+
+        server.onLoop(() -> stream.changed(order(7, "a", 1), cursor(2)));
+        assertThat(cursorOfNext("orderId")).isEqualTo("2");
+        assertThat(cursorOfNext("heartbeat")).isEqualTo("2");
+
+        server.onLoop(() -> stream.live(cursor(3)));
+        String told = "2";
+        while (told.equals("2")) {
+            told = cursorOfNext("heartbeat");
+        }
+        assertThat(told).isEqualTo("3");
+    }
+
+    @Test
     void anUpgradeThatNeverEndsGivesItsPlaceBack() throws Exception {
         String withBody = UPGRADE.replace("\r\n\r\n", "\r\nContent-Length: 9000\r\n\r\n");
         for (String sent : List.of(withBody, withBody + "x".repeat(9_000), UPGRADE + "\b\0")) {
@@ -202,6 +221,14 @@ class OrderWebSocketTest {
             frames.put((byte) 0x89).put((byte) (0x80 | PING_BYTES)).put(new byte[4 + PING_BYTES]);
         }
         return frames.array();
+    }
+
+    private String cursorOfNext(String field) throws Exception {
+        JsonNode message;
+        do {
+            message = TestServer.JSON.readTree(heard.take());
+        } while (!message.has(field));
+        return message.path("cursor").asText();
     }
 
     private static Cursor cursor(long position) {

@@ -48,6 +48,7 @@ import java.util.stream.IntStream;
 
 /** A cluster that answers as a test tells it to, and remembers what it was asked. */
 final class ScriptedFront implements Front {
+    static final Cursor OPENED_AT = new Cursor(List.of(-5L));
     static final String ALICE = "alice-key";
     static final String BOB = "bob-key";
     static final String OPERATOR = "operator-key";
@@ -206,6 +207,7 @@ final class ScriptedFront implements Front {
 
     @Override
     public Subscription stream(String trader, Cursor from, StreamListener listener) {
+        listener.opened(OPENED_AT);
         streams.add(listener);
         return () -> closedStreams.add(listener);
     }
