@@ -54,6 +54,18 @@ class EnterByCallsTest {
                 .contains("never entered");
     }
 
+    @Test
+    void theOptionsThatAnyRunAdvisesFindTheOrderOfAnotherRun() throws Exception {
+        JsonNode order = terminal.json("buy C0 1 0.10 --as T1 --id twice");
+        Instant enterBy = Instant.parse(order.path("enterBy").asText());
+
+        for (Instant advised : new Instant[] {enterBy.minusSeconds(60), enterBy.plusSeconds(60)}) {
+            String options = " --as T1 --id twice --enter-by " + advised;
+            assertThat(terminal.json("buy C0 1 0.10" + options).path("orderId")).isEqualTo(order.path("orderId"));
+            assertThat(terminal.refused("buy C0 2 0.10" + options)).contains("with other terms");
+        }
+    }
+
     private static String order(String id, Instant enterBy) {
         return "{'clientOrderId':'%s','contract':'C0','side':'buy','size':1,'limit':'0.10','timeInForce':'gtc','enterBy':'%s'}"
                 .formatted(id, enterBy);

@@ -144,7 +144,7 @@ public final class OrderCommands {
         }
 
         /**
-         * Each run has its own default deadline, which is one of the terms. So if an earlier run with this id made an order,
+         * Each run has or advises its own deadline, which is one of the terms. So if another run with this id made an order,
          * the submit is repeated with that order's deadline, and the router compares the rest.
          */
         private JsonNode submit(ApiClient api, ObjectNode terms) throws IOException, InterruptedException {
@@ -152,7 +152,7 @@ public final class OrderCommands {
                 return api.call("POST", ORDERS, terms);
             } catch (IllegalStateException refusal) {
                 Matcher used = ID_USED.matcher(String.valueOf(refusal.getMessage()));
-                if (givenEnterBy != null || !used.find()) {
+                if (!used.find()) {
                     throw refusal;
                 }
                 String earlier = api.get(path(used.group(1))).path("enterBy").textValue();
