@@ -12,3 +12,5 @@ Refusing every row that is itself young was the other option, but it would refus
 **Cost.** In a fast blotter or book, a click may need repeating. Scrolling the blotter holds its rows still.
 
 **Test.** `MovedTargetTest`, which stops the page's clock so that it times nothing.
+
+**Later.** That was too narrow. [Every control now counts, and so does one that has only just come](bug-readers-1-a-click-on-options-sent-the-order.md).

@@ -85,7 +85,7 @@ export function startBlotter(orders, onSelect) {
   filter.addEventListener("input", () => {
     passes = filterOf(filter);
     select(selected);
-    list.toTop();
+    list.startOver();
     draw();
   });
   onClick("load-older", () => orders.loadOlder(OLDER_PAGES));

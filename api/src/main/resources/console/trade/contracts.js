@@ -66,7 +66,7 @@ export function startContracts(ticket) {
   search.addEventListener("input", () => {
     awaited = wanted() !== "";
     ticket.close();
-    list.toTop();
+    list.startOver();
     openAwaited();
     poll.restart();
   });

@@ -1,30 +1,34 @@
-// Every press of the pointer passes here first. A hand cannot stop in time when a row moves, so a press acts on a row or
-// a button only if no other has just been in its place.
+// Every press of the pointer passes here first. A hand cannot stop in time when the page moves, so a press acts only if
+// it would have done the same a moment ago. That goes for one that lands on nothing, too.
 
 import { oncePerFrame } from "./dom.js";
 import { stopKeyboard } from "./keyboard.js";
 
-const STILL_MS = 600;
-const TARGETS = "#app :is(button, [data-aim])";
+export const STILL_MS = 600;
+/** Everything that a press acts on. A field and its label are one. */
+const TARGETS = ":is(#app, dialog) :is([data-aim], a, button, summary, label, :is(input, select, textarea):not(label *))";
 const MOVED = "The click did nothing, because its target had just moved";
 
 /** @typedef {{aim: string, frame: Element, scrolled: number, left: number, top: number, right: number, bottom: number}} Place */
 
 /** @type {Map<string, Place>} */
 let places = new Map();
-/** @type {(Place & {leftAt: number})[]} */
-let vacated = [];
+/** @type {Map<Element, number>} how far each frame was scrolled at the last survey */
+let scrolls = new Map();
+/** @type {{place: Place, kept: Place[], at: number}[]} places just taken or left, and what of them the same aim had before or has since */
+let changes = [];
 
 /** Call it after `startKeyboard`, whose own listener lifts a stop. */
 export function startAim() {
   const surveySoon = oncePerFrame(survey);
-  const changes = { subtree: true, childList: true, attributes: true, characterData: true };
-  new MutationObserver(surveySoon).observe(document.body, changes);
+  const anyChange = { subtree: true, childList: true, attributes: true, characterData: true };
+  new MutationObserver(surveySoon).observe(document.body, anyChange);
   addEventListener("scroll", surveySoon, { capture: true });
+  addEventListener("resize", surveySoon);
 
   let refused = false;
-  /** @type {Element | null} */
-  let pressedButton = null;
+  /** @type {Element | null} what was pressed, if it acts only on the release */
+  let pressed = null;
   /** @param {Event} event */
   const swallow = (event) => {
     event.preventDefault();
@@ -33,8 +37,8 @@ export function startAim() {
   /** @param {PointerEvent} event */
   const onPress = (event) => {
     const target = /** @type {Element} */ (event.target).closest(TARGETS);
-    pressedButton = target?.closest("button") ?? null;
-    refused = target !== null && replacedAnother(target, event.clientX, event.clientY);
+    pressed = target?.matches("[data-aim]") ? null : target;
+    refused = justChanged(event.clientX, event.clientY);
     if (!refused) return;
     swallow(event);
     stopKeyboard(MOVED);
@@ -42,9 +46,7 @@ export function startAim() {
   /** @param {MouseEvent} event */
   const onRelease = (event) => {
     const under = document.elementFromPoint(event.clientX, event.clientY);
-    if (pressedButton && !pressedButton.contains(under) && recentAims(event.clientX, event.clientY).length > 0) {
-      stopKeyboard(MOVED);
-    }
+    if (pressed && !pressed.contains(under) && justChanged(event.clientX, event.clientY)) stopKeyboard(MOVED);
   };
   addEventListener("pointerdown", onPress, { capture: true });
   addEventListener("pointerup", onRelease, { capture: true });
@@ -52,41 +54,47 @@ export function startAim() {
   addEventListener("click", (event) => refused && event.detail > 0 && swallow(event), { capture: true });
 }
 
-/** Whether something that does another thing has just been at this point. @param {Element} target @param {number} x @param {number} y */
-export function replacedAnother(target, x, y) {
-  return recentAims(x, y).some((aim) => aim !== aimOf(target));
-}
-
-/** @param {number} x @param {number} y */
-function recentAims(x, y) {
+/** Whether a press at this point does something else than it did a moment ago. @param {number} x @param {number} y */
+export function justChanged(x, y) {
   survey();
-  return vacated
-    .filter(({ left, top, right, bottom }) => left <= x && x < right && top <= y && y < bottom)
-    .filter(({ frame }) => frame.checkVisibility())
-    .map(({ aim }) => aim);
+  const reachable = [...document.querySelectorAll("dialog[open]")].at(-1);
+  /** @param {Place} place */
+  const covers = ({ left, top, right, bottom }) => left <= x && x < right && top <= y && y < bottom;
+  return changes.some(({ place, kept }) => covers(place) && !kept.some(covers) && (reachable?.contains(place.frame) ?? true));
 }
 
 /** What a press on it does. @param {Element} node */
 const aimOf = (node) => node.getAttribute("data-aim") ?? node.ariaLabel ?? (node.id || node.textContent || "");
 
-/** Scrolling is the person's own doing, so it vacates nothing. */
 function survey() {
   const now = performance.now();
-  const before = places;
-  places = new Map();
+  const [before, scrollsBefore] = [places, scrolls];
+  [places, scrolls] = [new Map(), new Map()];
   for (const node of document.querySelectorAll(TARGETS)) {
+    if (!node.checkVisibility()) continue;
     const place = placeOf(node);
-    if (place.top < place.bottom) places.set(`${place.aim} ${place.left} ${place.top}`, place);
+    const { aim, left, top, right, bottom } = place;
+    scrolls.set(place.frame, place.scrolled);
+    if (top < bottom) places.set([aim, left, top, right, bottom].join(), place);
   }
-  vacated = vacated.filter(({ leftAt }) => now - leftAt < STILL_MS);
-  for (const [key, place] of before) {
-    if (!places.has(key) && place.scrolled === scrolledBy(place.frame)) vacated.push({ ...place, leftAt: now });
+
+  /** Scrolling is the person's own doing, so it changes nothing. @param {Place} place */
+  const wasScrolled = ({ frame }) => scrollsBefore.has(frame) && scrollsBefore.get(frame) !== scrolledBy(frame);
+  changes = changes.filter(({ at }) => now - at < STILL_MS);
+  for (const [these, those] of [
+    [before, places],
+    [places, before],
+  ]) {
+    for (const [key, place] of these) {
+      if (those.has(key) || wasScrolled(place)) continue;
+      changes.push({ place, kept: [...those.values()].filter(({ aim }) => aim === place.aim), at: now });
+    }
   }
 }
 
 /** The part of it that is in view. @param {Element} node @returns {Place} */
 function placeOf(node) {
-  const frame = node.closest(".body, .panel") ?? document.body;
+  const frame = node.closest(".body, .panel, dialog") ?? document.body;
   const [{ left, top, right, bottom }, view] = [node.getBoundingClientRect(), frame.getBoundingClientRect()];
   const inView = { top: Math.max(top, view.top), bottom: Math.min(bottom, view.bottom) };
   return { aim: aimOf(node), frame, scrolled: scrolledBy(frame), left, right, ...inView };

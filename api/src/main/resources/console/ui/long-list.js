@@ -1,3 +1,4 @@
+import { STILL_MS } from "./aim.js";
 import { oncePerFrame } from "./dom.js";
 import { focusKeys } from "./keyboard.js";
 
@@ -8,7 +9,8 @@ const MOVES = ["ArrowDown", "ArrowUp", "PageDown", "PageUp", "End", "Home"];
 
 /**
  * A list of any length that keeps only the rows in view in the page. It has one selected row, which the arrow keys
- * move. While it is scrolled, rows that arrive above do not move those in view.
+ * move. While it is scrolled, rows that arrive above do not move those in view. A key picks a row only if it would have
+ * picked the same one a moment ago.
  * @template T
  */
 export class LongList {
@@ -16,6 +18,9 @@ export class LongList {
   #items = [];
   /** @type {T[]} */
   #drawnItems = [];
+  /** @type {{items: T[], until: number}[]} what the list has just been */
+  #earlier = [];
+  #asked = false;
   /** @type {Map<string, {item: T, row: HTMLElement}>} */
   #rows = new Map();
   #selected = "";
@@ -43,6 +48,8 @@ export class LongList {
 
   /** @param {T[]} items a new array each time */
   show(items) {
+    this.#earlier = this.#asked ? [] : [...this.#recent(), { items: this.#items, until: performance.now() }];
+    this.#asked = false;
     this.#items = items;
     this.#draw();
   }
@@ -53,18 +60,21 @@ export class LongList {
     this.#drawSoon();
   }
 
-  toTop() {
+  /** The person has asked for other rows, so the next ones shown are no surprise. */
+  startOver() {
+    this.#asked = true;
     this.#viewport.scrollTop = 0;
   }
 
   /** Whether the key took the selection where it was aimed. One that is held down may run into the end. @param {KeyboardEvent} event */
   move({ key, repeat }) {
     if (this.#items.length === 0 || this.#options.settled?.() === false) return false;
-    const page = Math.max(1, Math.floor(this.#roomForRows() / ROW_HEIGHT));
-    const steps = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity };
-    const from = this.#indexOf(this.#selected);
-    const index = Math.max(0, Math.min(this.#items.length - 1, from + steps[/** @type {keyof typeof steps} */ (key)]));
-    if (index === from && key.startsWith("Arrow") && !repeat) return false;
+    const index = this.#destination(this.#items, key);
+    const picked = this.#options.key(this.#items[index]);
+    if (picked === this.#selected && key.startsWith("Arrow") && !repeat) return false;
+    for (const { items } of this.#recent()) {
+      if (items.length === 0 || this.#options.key(items[this.#destination(items, key)]) !== picked) return false;
+    }
     const top = index * ROW_HEIGHT;
     this.#viewport.scrollTop = Math.min(
       top,
@@ -74,6 +84,18 @@ export class LongList {
     return true;
   }
 
+  /** The index that a key takes the selection to. @param {T[]} items @param {string} key */
+  #destination(items, key) {
+    const page = Math.max(1, Math.floor(this.#roomForRows() / ROW_HEIGHT));
+    const steps = { ArrowDown: 1, ArrowUp: -1, PageDown: page, PageUp: -page, End: Infinity, Home: -Infinity };
+    const from = this.#indexOf(this.#selected, items);
+    return Math.max(0, Math.min(items.length - 1, from + steps[/** @type {keyof typeof steps} */ (key)]));
+  }
+
+  #recent() {
+    return this.#earlier.filter(({ until }) => performance.now() - until < STILL_MS);
+  }
+
   /** @param {T} item */
   #select(item) {
     this.mark(this.#options.key(item));
@@ -81,8 +103,8 @@ export class LongList {
   }
 
   /** @param {string} key */
-  #indexOf(key) {
-    return this.#items.findIndex((item) => this.#options.key(item) === key);
+  #indexOf(key, items = this.#items) {
+    return items.findIndex((item) => this.#options.key(item) === key);
   }
 
   #roomForRows() {

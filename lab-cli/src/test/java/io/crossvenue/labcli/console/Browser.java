@@ -188,9 +188,16 @@ final class Browser implements AutoCloseable {
         return driver.getCurrentUrl();
     }
 
-    /** Clicks again if the page moved at that moment, so that the click missed or was refused. */
+    /**
+     * Clicks again if the page moved at that moment, so that the click missed or was refused. The banners keep their height
+     * meanwhile: on a slow machine one comes and goes by itself, and a refused click closes the contract.
+     */
     void click(String selector) {
         eventually(() -> {
+            run("""
+                    const banners = document.querySelector("#banners");
+                    banners?.style.setProperty("height", getComputedStyle(banners).height);
+                    """);
             WebElement node = onceStill(selector);
             run("""
                     window.missed = true;
@@ -204,7 +211,10 @@ final class Browser implements AutoCloseable {
 
     private boolean missed() {
         try {
-            return (Boolean) run("return window.missed === true");
+            return (Boolean) run("""
+                    document.querySelector("#banners")?.style.removeProperty("height");
+                    return window.missed === true;
+                    """);
         } catch (WebDriverException pageIsBeingReplaced) {
             return false;
         }
@@ -214,15 +224,20 @@ final class Browser implements AutoCloseable {
         eventually(() -> new Actions(driver).doubleClick(onceStill(selector)).perform());
     }
 
-    /** The page ignores a press on what has just taken another's place. */
+    /** The page ignores a press on what has just come to its place. */
     private WebElement onceStill(String selector) {
         WebElement node = driver.findElement(By.cssSelector(selector));
         assertThat(run("""
                 const {x, y, width, height} = arguments[0].getBoundingClientRect();
                 return import("/ui/aim.js").then(
-                    aim => aim.replacedAnother(arguments[0], x + width / 2, y + height / 2), () => false);
+                    aim => aim.justChanged(x + width / 2, y + height / 2), () => false);
                 """, node)).as(selector + " has just moved").isEqualTo(false);
         return node;
+    }
+
+    /** Waits until it has been in its place for long enough to be picked. */
+    void awaitStill(String selector) {
+        eventually(() -> onceStill(selector));
     }
 
     /** Puts the pointer on it, and leaves it there. */

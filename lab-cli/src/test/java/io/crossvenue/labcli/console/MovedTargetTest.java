@@ -1,8 +1,12 @@
 package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ARROW_DOWN;
 import static org.openqa.selenium.Keys.DELETE;
 import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.ESCAPE;
+import static org.openqa.selenium.Keys.HOME;
+import static org.openqa.selenium.Keys.TAB;
 
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
@@ -10,11 +14,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** Something else takes the place of what the pointer is on, and the click that was already coming does nothing. */
+/** The page moves, and the click or key that was already coming does nothing. */
 @InBrowser
 class MovedTargetTest extends ConsoleFixture {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster();
+    static final TestCluster CLUSTER = new TestCluster("traders=16");
 
     MovedTargetTest() {
         super(CLUSTER);
@@ -97,6 +101,160 @@ class MovedTargetTest extends ConsoleFixture {
         browser.press("100", ENTER);
         browser.seesNo("#ticket-result");
         assertThat(savedOrders(1)).isEmpty();
+    }
+
+    @Test
+    void aBannerThatGoesDoesNotTurnAClickOnOptionsIntoAnOrder() {
+        turn("venue", "birch", true);
+        openContract(0, CLUSTER.key(4), "C5");
+        browser.sees("#kill-banner", "birch");
+        browser.press("b5000", TAB, "0.55");
+        browser.sees("#send:enabled", "Buy 5,000");
+        aimAt("#ticket-options summary");
+
+        turn("venue", "birch", false);
+        browser.seesNo("#kill-banner");
+
+        assertClickDoesNothing();
+        browser.seesNo("#ticket-result");
+        assertThat(savedOrders(4)).isEmpty();
+    }
+
+    @Test
+    void aButtonDoesNotTakeAClickThatWasAimedAtNothing() {
+        openContract(0, CLUSTER.key(5), "C6");
+        browser.press("b5000", TAB, "0.55");
+        aimAt("#ticket h2");
+
+        moveUnderThePointer("#send", "#ticket h2");
+
+        assertClickDoesNothing();
+        assertThat(savedOrders(5)).isEmpty();
+    }
+
+    @Test
+    void aDialogsButtonDoesNotTakeTheClickOfAnother() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        browser.click("[aria-label='Kill cedar']");
+        aimAt("dialog[open] [type=button]");
+
+        moveUnderThePointer("dialog[open] [type=submit]", "dialog[open] [type=button]");
+        browser.mouse(true);
+        browser.mouse(false);
+
+        browser.sees("#keys-banner", "The click did nothing");
+        browser.sees("dialog", "cedar");
+        assertThat(operate("GET", "/v1/me", null).get("kills")).isEmpty();
+    }
+
+    @Test
+    void aClickThatMissesSellDoesNotLeaveABuyToBeSent() {
+        openContract(0, CLUSTER.key(6), "C7");
+        aimAt("#ticket label.sell");
+
+        turn("venue", "birch", true);
+        browser.sees("#kill-banner", "birch");
+
+        assertClickDoesNothing();
+        browser.run("delete performance.now");
+        browser.click("#ticket [name=size]");
+        browser.press("5000", TAB, "0.55", ENTER);
+        browser.seesNo("#ticket-result");
+        assertThat(savedOrders(6)).isEmpty();
+    }
+
+    @Test
+    void sellThatMovesAwayBetweenThePressAndTheReleaseStopsTheKeyboard() {
+        openContract(0, CLUSTER.key(7), "C8");
+        aimAt("#ticket label.sell");
+        browser.mouse(true);
+
+        turn("venue", "birch", true);
+        browser.sees("#kill-banner", "birch");
+        browser.mouse(false);
+
+        browser.sees("#keys-banner", "The click did nothing");
+        browser.sees("#ticket-contract", "No contract is open");
+    }
+
+    @Test
+    void aClickThatMissesItsRowDoesNotLeaveAnotherToBeCancelled() {
+        String key = CLUSTER.key(8);
+        String meant = rest(key, "C9");
+        String other = rest(key, "C10");
+        String top = rest(key, "C11");
+        openContract(0, key, "C9");
+        browser.click("#blotter-filter label:has([value=open])");
+        browser.click(row(other));
+        aimAt(row(meant));
+
+        CLUSTER.call(0, "DELETE", "/v1/orders/" + top, key, null);
+        browser.seesNo(row(top));
+
+        assertClickDoesNothing();
+        browser.press(DELETE);
+        browser.sees("#detail-body", "Select an order");
+        assertThat(savedOrders(8).findValuesAsText("status")).containsOnlyOnce("cancelled");
+    }
+
+    @Test
+    void noKeyPicksAnOrderThatHasJustArrivedOnTop() {
+        String key = CLUSTER.key(9);
+        String meant = rest(key, "C12");
+        openContract(0, key, "C12");
+        aimAt(ORDER);
+
+        String other = rest(key, "C13");
+        browser.sees(row(other), "C13");
+
+        assertPicksNothing(ESCAPE, "o", ARROW_DOWN);
+        assertPicksNothing(ESCAPE, "o", HOME);
+        assertThat(savedOrders(9).findValuesAsText("status")).containsOnly("working");
+        browser.run("delete performance.now");
+        browser.awaitStill(row(other));
+        browser.press(ESCAPE, "o", ARROW_DOWN, ARROW_DOWN);
+        browser.sees("#detail-name", meant);
+    }
+
+    @Test
+    void anArrowIsRefusedOnlyIfTheNextRowHasJustChanged() {
+        String key = CLUSTER.key(10);
+        rest(key, "C14");
+        String ending = rest(key, "C15");
+        String second = rest(key, "C16");
+        String first = rest(key, "C17");
+        openContract(0, key, "C14");
+        browser.click("#blotter-filter label:has([value=open])");
+        browser.click(row(first));
+        aimAt(row(first));
+
+        CLUSTER.call(0, "DELETE", "/v1/orders/" + ending, key, null);
+        browser.seesNo(row(ending));
+
+        browser.press("o", ARROW_DOWN);
+        browser.sees("#detail-name", second);
+        assertPicksNothing(ARROW_DOWN);
+        assertThat(savedOrders(10).findValuesAsText("status")).containsOnlyOnce("cancelled");
+    }
+
+    private static String row(String orderId) {
+        return ORDER + "[data-aim='" + orderId + "']";
+    }
+
+    private void assertPicksNothing(CharSequence... keys) {
+        browser.press(keys);
+        assertThat(browser.texts("#keys-banner")).hasSize(1);
+        browser.press(DELETE);
+        browser.sees("#detail-body", "Select an order");
+    }
+
+    private void moveUnderThePointer(String selector, String pointedAt) {
+        browser.run("""
+                const [node, other] = [...arguments].map(selector => document.querySelector(selector));
+                const [from, to] = [node, other].map(one => one.getBoundingClientRect());
+                const [x, y] = [to.left + to.right - from.left - from.right, to.top + to.bottom - from.top - from.bottom];
+                node.style.translate = `${x / 2}px ${y / 2}px`;
+                """, selector, pointedAt);
     }
 
     /** The page's clock stops, so that the click comes straight after the change however slow this machine is. */

@@ -250,6 +250,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         String hidden = rest(key, "C14");
         openContract(0, key, "C1");
         browser.sees("#blotter-count", "2 orders");
+        browser.awaitStill(ORDER);
         browser.press("o", ARROW_DOWN);
         browser.sees("#detail-name", hidden);
 
@@ -275,6 +276,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.hold(SUBMITS);
         restBuy();
         browser.sees("#blotter-count", "2 orders");
+        browser.awaitStill(ORDER);
         browser.press(ESCAPE, "o", ARROW_DOWN, ARROW_DOWN);
         browser.release();
         browser.sees("#ticket-result", "Accepted");
