@@ -425,6 +425,26 @@ class RequestOrderTest {
         assertSoftly(promise -> promise.assertThat(heard).containsExactly("35=j 380=4"));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A held replacement's date runs up to its arrival",
+            withExceptions = MultipleFailuresError.class)
+    void theLaterOfTwoHeldReplacementsFromDifferentSessionsStands() {
+        enterAndReplace();
+        RawTrader other = bench.logOn("alice");
+        bench.pass(1);
+        String first = RawTrader.frame(alice.body("G", replace("g1", "41=a", 500)));
+        bench.world.runFor(Duration.ofMillis(300));
+        String last = RawTrader.frame(other.body("G", replace("g2", "41=a", 50)));
+        bench.world.runFor(Duration.ofMillis(100));
+        alice.write(first);
+        bench.world.runFor(Duration.ofMillis(200));
+        other.write(last);
+        bench.settle();
+
+        assertSoftly(promise -> promise.assertThat(size()).isEqualTo(50));
+    }
+
     private void enterAndReplace() {
         alice.send("D", "11=a|" + BUY_100);
         alice.send("G", replace("g0", "41=a", 200));

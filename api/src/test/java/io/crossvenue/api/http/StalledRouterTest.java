@@ -4,6 +4,7 @@ import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.TestServer.ORDER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.RouterConfig;
@@ -24,6 +25,8 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Requests that reach a router's machine while its API thread stands still. */
 @Timeout(60)
@@ -49,6 +52,20 @@ class StalledRouterTest {
 
     @Test
     void aRequestThatWaitedForItsHandshakeIsDatedByItsConnection(@TempDir Path folder) throws Exception {
+        assertThat(datedBeforeTheHandshake(folder, "")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a connection's first request is dated back",
+            withExceptions = MultipleFailuresError.class)
+    void soIsOneThatWasPipelinedBehindAnother(@TempDir Path folder) throws Exception {
+        boolean datedBack = datedBeforeTheHandshake(folder, "GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n");
+
+        assertSoftly(promise -> promise.assertThat(datedBack).isTrue());
+    }
+
+    private static boolean datedBeforeTheHandshake(Path folder, String ahead) throws Exception {
         RouterConfig config = RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), """
                 routers: [{peer: "127.0.0.1:1", http: "127.0.0.1:2", fix: "127.0.0.1:3", dataDir: data}]
                 venues: {alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}}
@@ -67,21 +84,20 @@ class StalledRouterTest {
                 client.connect(server.address());
                 return client;
             });
-            write(client, HEAD + "\r\n" + ORDER);
-
-            assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
+            write(client, ahead + HEAD + "\r\n" + ORDER);
+            return server.front.timings.take().date().earliestMicros() < stalledMicros;
         }
     }
 
     @Test
     void aCancelThatCameInTimeIsReadThoughItsConnectionsDeadlineHasPassed() throws Exception {
-        Duration first = Duration.ofSeconds(3);
+        Duration first = Duration.ofSeconds(10);
         Capacity.Pool places = new Capacity.Pool("calls", 1, 1);
         try (TestServer server = new TestServer(
                         new Capacity(100, new ConnectionWatch.Patience(first, first, first), places, places, places));
                 Socket client = server.raw("")) {
             assertThat(server.get("/v1/health", null).statusCode()).isEqualTo(200);
-            stallInTimer(server, first.toMillis() + 200, () -> write(client, cancel(7)));
+            stallInTimer(server, first.toMillis() / 2 + 200, () -> write(client, cancel(7)));
 
             assertThat(server.front.cancelled.take()).isEqualTo(new OrderRef.ById("K7"));
         }
@@ -115,10 +131,10 @@ class StalledRouterTest {
         return stall.get();
     }
 
-    /** The same, but timers that fall due meanwhile run before the sockets are read. */
+    /** The same after a first stall as long, so that the timers which are due by then run before any socket is read. */
     private static void stallInTimer(TestServer server, long millis, Callable<?> client) throws Exception {
         FutureTask<Long> stall = stalling(server, millis, client);
-        server.loop().execute(() -> server.loop().schedule(0, stall));
+        server.onLoop(stalling(server, millis, () -> server.loop().schedule(0, stall)));
         stall.get();
     }
 

@@ -150,6 +150,13 @@ public final class Gateway {
         return availability() == Availability.SOON || poller.health.slow() || poller.health.justDropped();
     }
 
+    /** Whether an order with so long to wait should. A dropped session may not return, and the order then needs time elsewhere. */
+    public boolean worthWaiting(long waitNs) {
+        return waitNs > VenueHealth.LOGON_AWAITED_NS
+                || availability() == Availability.SOON
+                || !poller.health.justDropped();
+    }
+
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */
     public long firstArrivalMicros() {
         return timing.venueMicros(time.nowNs());

@@ -9,7 +9,7 @@ final class VenueHealth {
 
     private static final long RECONNECT_NS = 100 * Time.MILLIS;
     /** A venue's better price is worth a longer wait for its session than its mere presence is. */
-    private static final long LOGON_AWAITED_NS = 2_000 * Time.MILLIS;
+    static final long LOGON_AWAITED_NS = 2_000 * Time.MILLIS;
 
     private static final long HALT_NS = 250 * Time.MILLIS;
 

@@ -203,6 +203,7 @@ final class Liquidity {
     boolean counts(Book book, long order, long waitNs) {
         return ready(book)
                 || (expected(book)
+                        && gateway(book).worthWaiting(waitNs)
                         && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
     }
 

@@ -6,6 +6,7 @@ import static io.crossvenue.core.order.Side.BUY;
 import static io.crossvenue.core.order.TimeInForce.GTD;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
@@ -18,6 +19,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A's round trip is 400 ms, and it is cheaper than B. */
 class FarVenueTest {
@@ -76,6 +79,20 @@ class FarVenueTest {
         shard.waitMillis(60_000);
 
         assertThat(venuesOf(shard.submit(workingFor(150)))).containsExactly("A");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Nothing measures a venue again while no child is sent to it",
+            withExceptions = MultipleFailuresError.class)
+    void aVenueThatWasSlowForAMomentIsTriedAgainWithinSeconds() {
+        learnTheTrip();
+        shard.b.asks(5_100, 1_000_000);
+        shard.waitMillis(10_000);
+
+        long order = shard.submit(workingFor(150));
+
+        assertSoftly(promise -> promise.assertThat(venuesOf(order)).containsExactly("A"));
     }
 
     private void learnTheTrip() {

@@ -73,6 +73,17 @@ class SickVenueTest {
     }
 
     @Test
+    void aShortOrderDoesNotSpendItsTimeOnAVenueThatHasDroppedItsSession() {
+        shard.a.drop();
+        shard.waitMillis(200);
+        Terms terms = TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
+
+        long order = shard.submit(terms.with(terms.options().withWorkForMillis(2_000)));
+
+        assertThat(venuesOf(order)).containsExactly("B");
+    }
+
+    @Test
     void aVenueThatStaysSilentIsOutOfReach() {
         leaveUnanswered(30);
         shard.waitMillis(5_000);
