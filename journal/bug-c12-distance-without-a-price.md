@@ -9,6 +9,6 @@
 **Fix.** `DistanceCheck` falls back on a book's last prices, and refuses with 503 while a book has never arrived. Quotes, orders and amendments share `Admission.check`, on the terms that would result.
 A silent feed's offer counts beside live ones. Counting it for ever would block a market that has moved, so it is dropped once a live bid reaches it.
 
-**Cost.** In a market that has emptied, a trader with this limit stays near the last price until someone quotes again. Last prices are in memory: a leader that started while the market was empty cannot tell it from a new one, which must take a first order.
+**Cost.** In a market that has emptied, a trader with this limit stays near the last price until someone quotes again. 
 
 **Test.** `DistanceCheckTest`.

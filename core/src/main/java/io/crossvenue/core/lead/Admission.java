@@ -102,7 +102,7 @@ final class Admission {
         }
         int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
         if (distance != 0) {
-            new DistanceCheck(liquidity, key.contract(), terms).require(distance);
+            DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);
         }
     }
 

@@ -99,6 +99,11 @@ public final class Leader {
         /** The next entry cancels something, so it must not wait for others to share it. */
         default void hurry() {}
 
+        /** No child is sent while the ledger may lack a kill that was saved elsewhere. */
+        default boolean deskCaughtUp() {
+            return true;
+        }
+
         /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
         void whenCommitted(Runnable task);
 
@@ -130,7 +135,7 @@ public final class Leader {
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         decisions = new Decisions(proposals, time, tactics.unfinishedMax(), listener);
         reconsidering = new OrderWalk<>(decisions.sweeps::run, List.of(this::openAfter), this::lookAgain);
-        routing = new Routing(proposals, liquidity, tactics, time, listener::count, decisions);
+        routing = new Routing(proposals, liquidity, tactics, time, listener, decisions);
         killSwitches =
                 new KillSwitches(proposals, decisions.endings, new NearestFirst(proposals, routing.recalls::distance));
         corrections = new CorrectionHandler(proposals, routing.ends, this::gateway, time, listener);
@@ -183,6 +188,7 @@ public final class Leader {
             toInherit = Collections.emptyIterator();
             toWatch = toInherit;
             restingOrders.start();
+            new MarketMemory(proposals, liquidity, time).start();
             proposals.propose(new Command.SliceKills(true));
             proposals.propose(new Command.AdoptRules(LedgerRules.CURRENT));
             if (inheritedMany) {

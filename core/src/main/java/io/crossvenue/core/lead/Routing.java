@@ -21,6 +21,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -58,6 +59,7 @@ final class Routing {
     private final Tactics tactics;
     private final Time time;
     private final Consumer<RoutingEvent> events;
+    private final BooleanSupplier deskCaughtUp;
     private final Quantiles commits = new Quantiles(5 * Time.MILLIS);
 
     Routing(
@@ -65,14 +67,15 @@ final class Routing {
             Liquidity liquidity,
             Tactics tactics,
             Time time,
-            Consumer<RoutingEvent> events,
+            Leader.Listener listener,
             Decisions decisions) {
         LongConsumer again = decisions::attend;
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.tactics = tactics;
         this.time = time;
-        this.events = events;
+        events = listener::count;
+        deskCaughtUp = listener::deskCaughtUp;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
         resting = new RestingPlacement(liquidity, proposals);
         reserved = new ReservedPrices(liquidity, scheduler, time);
@@ -190,6 +193,8 @@ final class Routing {
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
             awaitLists(order, work);
+        } else if (routes && inTime && !deskCaughtUp.getAsBoolean()) {
+            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
         } else if (routes && inTime) {
             route(proposals.order(order.number()), work);
         } else if (routes && !hasOpenChild(order)) {

@@ -148,6 +148,9 @@ public sealed interface Command {
     /** An operator lets an order go on past its cap on children. */
     record Resume(long order, String by) implements Command {}
 
+    /** Where these contracts' markets stand. */
+    record RememberMarkets(List<LastMarket> markets) implements Command {}
+
     /** A change to the desk. */
     record Revise(Revision revision) implements Command {}
 

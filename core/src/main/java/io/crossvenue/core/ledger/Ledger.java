@@ -50,6 +50,7 @@ public final class Ledger {
     private final FixSessions sessions;
     private final Tombstones tombstones;
     private final Map<String, Note> quarantines = new LinkedHashMap<>();
+    private final Map<String, LastMarket> markets = new LinkedHashMap<>();
     private final DeskRevisions revisions;
     private final KillSweeper sweeper;
     private final LateNews late;
@@ -101,6 +102,7 @@ public final class Ledger {
                         List.of(),
                         null,
                         LedgerRules.UP_TO_0_3,
+                        List.of(),
                         List.of()),
                 listener);
     }
@@ -127,6 +129,7 @@ public final class Ledger {
         history = new HistoryIntegrity(
                 new HistoryCommands(this), Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
+        remember(state.markets());
         alerts = state.alerts();
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
@@ -166,7 +169,8 @@ public final class Ledger {
                 tombstones.all(),
                 kills(),
                 rules,
-                desk().stops());
+                desk().stops(),
+                List.copyOf(markets.values()));
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -263,6 +267,11 @@ public final class Ledger {
         return quarantine == null ? "" : quarantine.text();
     }
 
+    /** Null if no leader has seen the contract quoted. */
+    public @Nullable LastMarket lastMarket(String contract) {
+        return markets.get(contract);
+    }
+
     public boolean mayRouteTo(String venue) {
         return !quarantines.containsKey(venue) && !desk().venueKilled(venue);
     }
@@ -335,6 +344,9 @@ public final class Ledger {
             OrderDraft draft = draft(resume.order(), atMicros);
             Interventions.resume(desk(), draft, resume.by());
             return save(draft);
+        } else if (command instanceof Command.RememberMarkets seen) {
+            remember(seen.markets());
+            return true;
         } else if (command instanceof Command.Revise revise) {
             return revisions.revise(revise.revision(), atMicros);
         } else if (command instanceof Command.TakeStop take) {
@@ -371,6 +383,10 @@ public final class Ledger {
         orders.evict(through);
         evictedThrough = Math.max(evictedThrough, through);
         return true;
+    }
+
+    private void remember(List<LastMarket> seen) {
+        seen.forEach(market -> markets.put(market.contract(), market));
     }
 
     private boolean advanceClock(long toMicros) {

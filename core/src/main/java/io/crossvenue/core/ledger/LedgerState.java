@@ -37,10 +37,12 @@ public record LedgerState(
         List<Tombstones.Tombstone> tombstones,
         @Nullable KillSweeps kills,
         LedgerRules rules,
-        List<DeskStop> stops) {
+        List<DeskStop> stops,
+        List<LastMarket> markets) {
     public LedgerState {
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
         stops = Objects.requireNonNullElse(stops, List.of());
+        markets = Objects.requireNonNullElse(markets, List.of());
         tombstones = Objects.requireNonNullElse(tombstones, List.of());
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
@@ -63,6 +65,7 @@ public record LedgerState(
                 tombstones,
                 kills,
                 rules,
-                stops);
+                stops,
+                markets);
     }
 }

@@ -32,7 +32,8 @@ class DistanceCheckTest {
         SILENT_FEED_BESIDE_A_DEAR_VENUE,
         EMPTIED,
         EMPTIED_AND_ONLY_EVER_ONE_SIDED,
-        HALTED_BESIDE_AN_EMPTY_VENUE
+        HALTED_BESIDE_AN_EMPTY_VENUE,
+        EMPTY_SINCE_THIS_ROUTER_STARTED
     }
 
     DistanceCheckTest() {
@@ -70,6 +71,10 @@ class DistanceCheckTest {
                 shard.a.shows(!buysYes, yes.applyAsInt(4_000), 0);
             }
             case HALTED_BESIDE_AN_EMPTY_VENUE -> shard.market.feed("A").halt(true);
+            case EMPTY_SINCE_THIS_ROUTER_STARTED -> {
+                shard.waitMillis(1_000);
+                shard.restartOnEmptyBooks();
+            }
         }
 
         Terms far = reaching.apply(9_000);
@@ -78,6 +83,17 @@ class DistanceCheckTest {
         assertThatThrownBy(() -> shard.amend(resting, new Amendment("a", 0, far.limit())))
                 .hasMessageContaining("further than 0.05");
         assertThat(shard.order(shard.submit(reaching.apply(4_300)))).isNotNull();
+    }
+
+    @Test
+    void theLoggedPriceFollowsTheMarket() {
+        shard.a.asks(4_000, 100);
+        shard.waitMillis(1_000);
+        shard.a.asks(2_000, 100);
+        shard.waitMillis(10_000);
+        shard.restartOnEmptyBooks();
+
+        assertThatThrownBy(() -> shard.submit(buy(10, 4_000))).hasMessageContaining("from the market at 0.20");
     }
 
     @Test

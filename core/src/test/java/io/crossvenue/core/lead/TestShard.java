@@ -48,7 +48,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     static final Command.Checked NEW = new Command.Checked(0, Holding.NONE);
 
     final ManualTime time = new ManualTime();
-    final Market market = new Market(0, 1);
+    Market market = new Market(0, 1);
     final Ledger ledger = new Ledger(new OrderIds("TEST", 0), this);
     final ScriptedVenue a = new ScriptedVenue("A", this);
     final ScriptedVenue b = new ScriptedVenue("B", this);
@@ -59,6 +59,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;
+
+    boolean deskCaughtUp = true;
 
     /** The leader asks for one whenever it has an order to decide for. */
     int entriesWanted;
@@ -93,6 +95,17 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
                                 new DeskChange.PutTraders(List.of(new Trader("T", false, List.of(), Limits.UNSET))),
                                 new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 500)))))),
                 0);
+        openBooks();
+    }
+
+    /** A leader on a router that has never seen a price. */
+    void restartOnEmptyBooks() {
+        market = new Market(0, 1);
+        standby = new Leader(ledger, market, 1, time, Tactics.STANDARD, this);
+        openBooks();
+    }
+
+    private void openBooks() {
         market.follow(ledger.desk());
         market.feed("A").reset(0, Book.State.OPEN);
         market.feed("B").reset(0, Book.State.OPEN);
@@ -202,6 +215,11 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
             accepted.forEach(leader::committed);
             accepted.clear();
         }
+    }
+
+    @Override
+    public boolean deskCaughtUp() {
+        return deskCaughtUp;
     }
 
     @Override

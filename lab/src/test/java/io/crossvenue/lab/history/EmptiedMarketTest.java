@@ -2,7 +2,6 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
@@ -15,15 +14,12 @@ import io.crossvenue.venue.config.OtherOrders;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The limit on distance is 0.05, and the desk has bought at 0.50 in a market that has since emptied. */
 class EmptiedMarketTest {
     private final Routers routers = Routers.trading(1);
 
     @Test
-    @ExpectedToFail(value = "Last prices are only in memory", withExceptions = MultipleFailuresError.class)
     void theLimitOnDistanceOutlastsARestart() {
         routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 0, 0))));
         Terms near = new Terms(Side.BUY, Outcome.YES, 10, 5_000, TimeInForce.IOC, 0);
@@ -36,10 +32,9 @@ class EmptiedMarketTest {
         routers.nodes.forEach(node -> node.host.kill());
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
-        CompletableFuture<?> far = bidFar("after");
-        routers.await(far::isDone);
-
-        assertSoftly(promise -> promise.assertThat(far).isCompletedExceptionally());
+        routers.runFor(1_000);
+        assertThat(routers.refusal(bidFar("after"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        routers.ask(front -> front.submit(key("near again"), near));
     }
 
     private CompletableFuture<?> bidFar(String id) {

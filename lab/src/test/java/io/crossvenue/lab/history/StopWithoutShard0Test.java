@@ -15,9 +15,11 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PartlySaved;
 import io.crossvenue.venue.config.VenueSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,64 @@ class StopWithoutShard0Test {
         assertThat(routers.refusal(submit(1, "later"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
         assertThat(routers.result(bystander.send(front -> front.health(1))).kills())
                 .containsExactly(ANNS_SWITCH);
+    }
+
+    private enum Teller {
+        SHARD_0,
+        A_STOP_ON_SHARD_2,
+        A_ROUTER_THAT_LEADS_NOTHING
+    }
+
+    @ParameterizedTest
+    @EnumSource(Teller.class)
+    void aShardThatWasPausedTradesNothingBeforeItHearsOfAKill(Teller teller) {
+        List<Routers.Node> away = homes(1);
+
+        away.forEach(node -> node.host.pause());
+        missKill(teller, () -> away.forEach(node -> node.host.resume()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(Teller.class)
+    void norDoesOneThatWasDown(Teller teller) {
+        List<Routers.Node> away = homes(1);
+        away.forEach(node -> node.host.kill());
+        missKill(teller, () -> away.forEach(Routers.Node::start));
+    }
+
+    /** Shard 1's links to the others come up 1.5 s after it does. */
+    private void missKill(Teller teller, Runnable comeBack) {
+        List<Routers.Node> away = homes(1);
+        List<Routers.Node> rest =
+                Stream.concat(homes(0).stream(), homes(2).stream()).toList();
+        away.forEach(one -> rest.forEach(other -> routers.world.partition(one.machine, other.machine)));
+        Routers.Node bystander = at(2);
+        if (teller == Teller.A_STOP_ON_SHARD_2) {
+            crash(0);
+        } else if (teller == Teller.A_ROUTER_THAT_LEADS_NOTHING) {
+            homes(2).stream().skip(1).forEach(node -> node.host.kill());
+        }
+        routers.runFor(3_000);
+        assertThat(shardsWith(bystander.send(front -> front.change("operator", KILL))))
+                .doesNotContain(1);
+        if (teller == Teller.A_ROUTER_THAT_LEADS_NOTHING) {
+            crash(0);
+        }
+        long children = routers.childrenAtVenue();
+
+        comeBack.run();
+        List<CompletableFuture<Front.Accepted>> tries = new ArrayList<>();
+        for (int n = 0; n < 80; n++) {
+            tries.add(submit(1, "try " + n));
+            routers.runFor(50);
+            if (n == 30) {
+                routers.world.healAll();
+            }
+        }
+
+        assertThat(tries).allSatisfy(each -> assertThat(each).isCompletedExceptionally());
+        assertThat(routers.refusal(submit(1, "later"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        assertThat(routers.childrenAtVenue()).isEqualTo(children);
     }
 
     @Test

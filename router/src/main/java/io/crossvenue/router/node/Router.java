@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -289,8 +290,11 @@ public final class Router {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void health(int shard, Consumer<@Nullable ShardHealth> answer) {
-        control.execute(() -> deskFront().health(shard).whenComplete((health, failure) -> answer.accept(health)));
+    private void health(int shard, BiConsumer<@Nullable ShardHealth, Desk> answer) {
+        control.execute(() -> deskFront()
+                .health(shard)
+                .whenComplete(
+                        (health, failure) -> answer.accept(health, deskFront().desk())));
     }
 
     private ClusterFront ownFront() {

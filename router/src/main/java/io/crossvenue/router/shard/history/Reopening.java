@@ -104,7 +104,7 @@ public final class Reopening {
         context.health()
                 .ask(
                         shard,
-                        health -> term.execute(() -> {
+                        (health, desk) -> term.execute(() -> {
                             // This shard may have lost changes to the desk that the other still has.
                             boolean caughtUp =
                                     health != null && committed.desk().past().supersedes(health.desk());

@@ -16,6 +16,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.MajorityClock;
+import io.crossvenue.router.shard.desk.Absence;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;
@@ -38,6 +39,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     public final Leader leader;
     public final ReportBacklog reports;
+    public final Absence absence;
 
     private final RouterContext context;
     private final Loop loop;
@@ -66,7 +68,9 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     /** Stands by, on a follower, and inherits the open orders in slices. */
-    public LeaderTerm(RouterContext context, Loop loop, Replica replica, Ledger committed, Market market) {
+    public LeaderTerm(
+            RouterContext context, Loop loop, Replica replica, Ledger committed, Market market, Absence absence) {
+        this.absence = absence;
         this.context = context;
         this.loop = loop;
         this.replica = replica;
@@ -132,6 +136,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     /** Runs the task once a majority has confirmed this leader. Unlike {@link #whenCommitted}, it hurries no entry. */
     public void whenConfirmed(Runnable task) {
         replica.confirmLeader(number, whileLeading(task));
+    }
+
+    @Override
+    public boolean deskCaughtUp() {
+        return absence.caughtUp();
     }
 
     @Override

@@ -26,7 +26,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -128,8 +127,11 @@ public record RouterContext(
         }
     }
 
-    /** Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. */
+    /**
+     * Asks another shard's leader, from any thread. The answer comes on any thread, and is null if there is none. With it
+     * comes this router's desk, which has every revision and stop that this leader had.
+     */
     public interface Health {
-        void ask(int shard, Consumer<@Nullable ShardHealth> answer);
+        void ask(int shard, BiConsumer<@Nullable ShardHealth, Desk> answer);
     }
 }

@@ -72,8 +72,26 @@ final class LeaderService {
         term.whenCommitted(confirmations::start);
     }
 
-    /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
     void take(Caller caller) {
+        if (helpsCatchUp(caller)) {
+            serve(caller);
+        } else {
+            term.absence.whenCaughtUp(() -> admit(caller));
+        }
+    }
+
+    /** Such a call rests on nobody's key. */
+    private boolean helpsCatchUp(Caller caller) {
+        Call call = caller.envelope().call();
+        return call instanceof Call.ShowHealth
+                || call instanceof Call.AwaitDesk
+                || (call instanceof Call.TakeStop take && take.relayed())
+                || ((call instanceof Call.Revise || call instanceof Call.StageDesk)
+                        && committed.desk().trader(caller.by()) == null);
+    }
+
+    /** Only new orders queue. A repeat of one that is in memory adds no work, and is never shed. */
+    private void admit(Caller caller) {
         if (caller.envelope().call() instanceof Call.Submit submit
                 && term.leader.ahead().orders().byKey(submit.key()) == null) {
             if (history.reopening().closed()) {

@@ -18,6 +18,7 @@ import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.Codec;
@@ -33,6 +34,7 @@ import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.feeds.ShardFeeds;
+import io.crossvenue.router.shard.desk.Absence;
 import io.crossvenue.router.shard.desk.DeskSource;
 import io.crossvenue.router.shard.history.ArchiveCheck;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -73,6 +75,7 @@ public final class Shard implements StateMachine {
     private final VenueReach reach;
     private final Replica replica;
     private final StateCheck check;
+    private final Absence absence;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable LeaderService service;
@@ -121,6 +124,7 @@ public final class Shard implements StateMachine {
                 context.host(), loop, sliced, new CommittedLedger(() -> ledger), archive, this::copyBooks);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
+        absence = new Absence(context, loop, ids.shard(), new Standing());
         check = new StateCheck(context, loop, replica, replication.peers(), ledger);
         replication
                 .peers()
@@ -315,6 +319,7 @@ public final class Shard implements StateMachine {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();
             service = null;
+            absence.dropTasks();
             fronts.termEnded();
         }
         if (standby == null) {
@@ -326,7 +331,7 @@ public final class Shard implements StateMachine {
         if (standby != null) {
             standby.end();
         }
-        standby = new LeaderTerm(context, loop, replica, ledger, market);
+        standby = new LeaderTerm(context, loop, replica, ledger, market, absence);
         latest = standby;
     }
 
@@ -383,6 +388,29 @@ public final class Shard implements StateMachine {
                 ledger.desk().version(),
                 service != null && service.history.reopening().closed(),
                 ledger.desk().stops());
+    }
+
+    private final class Standing implements Absence.Replica {
+        @Override
+        public boolean working() {
+            ReplicaStatus status = replica.status();
+            return leads() || (status.ready() && status.leader() >= 0);
+        }
+
+        @Override
+        public boolean leads() {
+            return service != null;
+        }
+
+        @Override
+        public Desk committed() {
+            return ledger.desk();
+        }
+
+        @Override
+        public Desk routersCopy() {
+            return newestDesk;
+        }
     }
 
     private final class Reach implements VenueReach.Listener {

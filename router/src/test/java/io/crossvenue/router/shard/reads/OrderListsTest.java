@@ -51,6 +51,7 @@ class OrderListsTest implements OrderLists.Stored {
                 List.of(),
                 null,
                 LedgerRules.CURRENT,
+                List.of(),
                 List.of());
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this);
