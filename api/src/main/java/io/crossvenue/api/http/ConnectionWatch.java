@@ -62,7 +62,11 @@ final class ConnectionWatch implements RequestFeed.Listener {
         this.capacity = capacity;
         this.patience = patience;
         feed = new RequestFeed(
-                channel, new UnreadInput(channel, loop, line, capacity.unreadRequests(), () -> owner), this);
+                channel,
+                loop,
+                line,
+                new UnreadInput(channel, loop, line, capacity.unreadRequests(), () -> owner),
+                this);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -91,7 +95,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
 
     /** Of the request whose last byte has just been passed on. */
     Timing timing() {
-        return feed.timing(line);
+        return feed.timing();
     }
 
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */

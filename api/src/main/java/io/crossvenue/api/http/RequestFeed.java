@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ReadClock;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.call.Timing;
 import io.netty.buffer.ByteBuf;
@@ -49,7 +50,9 @@ final class RequestFeed {
     static final int HEADER_LINES_MAX = 100;
 
     private final Channel channel;
+    private final ReadClock.Line line;
     private final UnreadInput input;
+    private final HeldClient held;
     private final Listener listener;
     private final Bytes bytes = new Bytes();
     private final Messages messages = new Messages();
@@ -59,9 +62,6 @@ final class RequestFeed {
     private ReadClock.@Nullable Span decoding;
     /** Of the message that was passed on last. */
     private ReadClock.@Nullable Span passed;
-
-    /** Since when part of the request that is being passed on had waited, if any did. */
-    private OptionalLong heldNs = OptionalLong.empty();
 
     private boolean first = true;
     /** Those that the decoder has taken since it last gave anything. */
@@ -93,8 +93,10 @@ final class RequestFeed {
 
     private record Decoded(Object message, ReadClock.Span span) {}
 
-    RequestFeed(Channel channel, UnreadInput input, Listener listener) {
+    RequestFeed(Channel channel, Loop loop, ReadClock.Line line, UnreadInput input, Listener listener) {
         this.channel = channel;
+        this.line = line;
+        held = new HeldClient(loop);
         this.input = input;
         this.listener = listener;
     }
@@ -111,10 +113,8 @@ final class RequestFeed {
     }
 
     /** When the request that has just been passed on came. */
-    Timing timing(ReadClock.Line line) {
-        // A client sends nothing until the router has done its part of the handshake.
-        OptionalLong begunNs =
-                first && channel.pipeline().get(SslHandler.class) != null ? line.heldSinceOpening() : heldNs;
+    Timing timing() {
+        OptionalLong begunNs = held.sinceNs();
         ReadClock.Span span = Objects.requireNonNull(passed);
         return begunNs.isPresent() ? line.next(span, begunNs.getAsLong()) : line.next(span);
     }
@@ -168,19 +168,8 @@ final class RequestFeed {
     /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
     private boolean step(ChannelHandlerContext decoder) {
         Decoded next = decoded.pollFirst();
-        if (next != null && next.message.equals(HELD)) {
-            heldNs = OptionalLong.of(heldNs.orElse(next.span.earliestNs()));
-            return true;
-        } else if (next != null) {
-
-            answering |= next.message instanceof HttpRequest;
-            inBody = !(next.message instanceof LastHttpContent);
-            passed = next.span;
-            Objects.requireNonNull(messages.context).fireChannelRead(next.message);
-            if (next.message instanceof LastHttpContent) {
-                first = false;
-                heldNs = OptionalLong.empty();
-            }
+        if (next != null) {
+            pass(next);
             return true;
         }
         UnreadInput.Slice slice = input.next();
@@ -203,6 +192,25 @@ final class RequestFeed {
             decoded.addLast(new Decoded(HELD, slice.end()));
         }
         return true;
+    }
+
+    private void pass(Decoded next) {
+        if (!inBody) {
+            held.began(next.span.earliestNs());
+        }
+        // A client sends nothing until the router has done its part of the handshake.
+        if (first && channel.pipeline().get(SslHandler.class) != null) {
+            line.heldSinceOpening().ifPresent(held::waited);
+        }
+        first = false;
+        if (next.message.equals(HELD)) {
+            held.waited(next.span.earliestNs());
+            return;
+        }
+        answering |= next.message instanceof HttpRequest;
+        inBody = !(next.message instanceof LastHttpContent);
+        passed = next.span;
+        Objects.requireNonNull(messages.context).fireChannelRead(next.message);
     }
 
     private void refuseHeaders(ReadClock.Span span) {
@@ -333,6 +341,7 @@ final class RequestFeed {
                 written.addListener(done -> own.executor().execute(RequestFeed.this::upgraded));
             } else if (last) {
                 answering = false;
+                held.answered();
                 leavingBytes = ((LastHttpContent) message).content().readableBytes();
                 written.addListener(done -> left(done.isSuccess()));
             }

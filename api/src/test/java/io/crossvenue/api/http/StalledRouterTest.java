@@ -4,7 +4,6 @@ import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.TestServer.ORDER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.RouterConfig;
@@ -25,14 +24,15 @@ import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Requests that reach a router's machine while its API thread stands still. */
 @Timeout(60)
 class StalledRouterTest {
     private static final String HEAD = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE
             + "\r\nContent-Length: " + ORDER.length() + "\r\n";
+    private static final String SUBMIT = HEAD + "\r\n" + ORDER;
 
     @Test
     void aRequestThatWaitedForItsTurnToSendABodyIsDatedByItsHead() throws Exception {
@@ -45,8 +45,21 @@ class StalledRouterTest {
 
             assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
 
-            write(client, HEAD + "\r\n" + ORDER);
+            write(client, SUBMIT);
             assertThat(server.front.timings.take().date().latestMicros()).isGreaterThan(stalledMicros);
+        }
+    }
+
+    @Test
+    void soIsOneThatWasPipelinedBehindSuchARequest() throws Exception {
+        try (TestServer server = new TestServer();
+                Socket client = server.raw("")) {
+            long stalledMicros = stall(server, 200, () -> write(client, HEAD + "\r\n"));
+            server.get("/v1/health", null);
+            write(client, ORDER + SUBMIT);
+
+            assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
+            assertThat(server.front.timings.take().date().earliestMicros()).isLessThan(stalledMicros);
         }
     }
 
@@ -55,14 +68,11 @@ class StalledRouterTest {
         assertThat(datedBeforeTheHandshake(folder, "")).isTrue();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Only a connection's first request is dated back",
-            withExceptions = MultipleFailuresError.class)
-    void soIsOneThatWasPipelinedBehindAnother(@TempDir Path folder) throws Exception {
-        boolean datedBack = datedBeforeTheHandshake(folder, "GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n");
-
-        assertSoftly(promise -> promise.assertThat(datedBack).isTrue());
+    @ParameterizedTest
+    @ValueSource(ints = {1, 50})
+    void soIsOneThatWasPipelinedBehindAnother(int ahead, @TempDir Path folder) throws Exception {
+        assertThat(datedBeforeTheHandshake(folder, "GET /v1/health HTTP/1.1\r\nHost: a\r\n\r\n".repeat(ahead)))
+                .isTrue();
     }
 
     private static boolean datedBeforeTheHandshake(Path folder, String ahead) throws Exception {
@@ -84,7 +94,7 @@ class StalledRouterTest {
                 client.connect(server.address());
                 return client;
             });
-            write(client, ahead + HEAD + "\r\n" + ORDER);
+            write(client, ahead + SUBMIT);
             return server.front.timings.take().date().earliestMicros() < stalledMicros;
         }
     }
