@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
 import org.junit.jupiter.api.extension.BeforeAllCallback;
@@ -85,6 +86,24 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
 
     public void pause(int router, boolean on) {
         cluster.router(router).pause(on);
+        // One thread takes the signal and stops the rest, which on a crowded machine can go on serving for a while.
+        Path threads = Path.of("/proc", Long.toString(cluster.router(router).pid()), "task");
+        while (on && Files.isDirectory(threads) && !allStopped(threads)) {
+            LockSupport.parkNanos(1_000_000);
+        }
+    }
+
+    private static boolean allStopped(Path threads) {
+        try (Stream<Path> all = Files.list(threads)) {
+            for (Path thread : all.toList()) {
+                if (!Files.readString(thread.resolve("stat")).matches("(?s).*\\) [TZ] .*")) {
+                    return false;
+                }
+            }
+            return true;
+        } catch (IOException threadEnded) {
+            return false;
+        }
     }
 
     /** Starts these routers, and returns once every running router is ready. */
