@@ -29,7 +29,6 @@ None of the losers was built. They fell to counter-examples.
 
 - An amended order and each revision of the desk store about 25 more bytes. Each read of an HTTP socket makes one more system call. Their effect on latency was not measured.
 - A submit or an edit that takes over 3 s to reach its leader gets 503, where it had 4 s.
-- An upload whose rows all match, or a placement that is already so, saves nothing, and so overtakes nothing. An earlier one can still land within its 3 s.
 - A placement has no stored date. Its version is its proposer's wall clock, which stands in for one once a command is 250 ms old.
 - A request that waits in a proxy, or a client's own repeat, is new unless it has `Crossvenue-Decided`.
 

@@ -53,6 +53,8 @@ class HeldUpRequestsTest {
             both("setListingTerms", "{'minSize':4}", "{'minSize':3}", LISTING),
             List.of(new Call("clearListingTerms", "", LISTING), new Call("setListingTerms", "{'minSize':2}", LISTING)),
             both("uploadContracts", "name,title\nC6,held\n", "name,title\nC6,later\n", ""),
+            both("uploadContracts", "name,title\nC6,held\n", "name\nC6\n", ""),
+            both("uploadTraders", "name,role\nT3,operator\n", "name,role\nT3,trader\n", ""),
             both("uploadTraders", "name,role\ncarol,operator\n", "name,role\ncarol,trader\n", ""),
             both("putTrader", "{'role':'operator'}", "{'role':'trader'}", "T3"),
             List.of(new Call("issueKey", "{}", "T2"), new Call("revokeAllKeys", "", "T2")),

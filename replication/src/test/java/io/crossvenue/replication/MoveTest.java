@@ -42,6 +42,16 @@ class MoveTest {
     }
 
     @Test
+    void aCommandThatChangesNothingLeavesANewVersion() {
+        place(1, 0, 1, 3);
+        long before = placementAt(4).version();
+
+        change(cluster, 4, UnaryOperator.identity());
+
+        assertThat(placementAt(4).version()).isGreaterThan(before);
+    }
+
+    @Test
     void aLeaderThatMovesAwayIsSucceeded() {
         place(1, 3, 1, 2);
         awaitReady(3);

@@ -58,11 +58,6 @@ final class DeskEditor {
         });
     }
 
-    /** For a change that this desk already has. */
-    CompletableFuture<Desk> awaitShards(Desk desk) {
-        return front.awaitShards(desk.version());
-    }
-
     /**
      * For a change that repeats what it leaves alone. Were it saved after another operator's, it would undo theirs.
      *

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,16 +58,13 @@ final class PlacementCalls {
 
     /**
      * A command is applied to each placement that this router hears of, until one has it. A placement's version is the
-     * time of its last change in milliseconds. The steps of a move count only until the command is first applied.
+     * time of its last change in milliseconds. A step of a move counts too, since it may hide a command before it.
      */
     private UnaryOperator<Placement> unlessOvertaken(Timing timing, UnaryOperator<Placement> command) {
-        AtomicReference<Object> goals = new AtomicReference<>();
+        AtomicLong checked = new AtomicLong(-1);
         return placement -> {
             Placement wanted = command.apply(placement);
-            Object now = List.of(
-                    placement.routers(),
-                    placement.shards().stream().map(ShardPlacement::goal).toList());
-            if (!now.equals(goals.getAndSet(now)) && !wanted.equals(placement)) {
+            if (checked.getAndSet(placement.version()) != placement.version() && !wanted.equals(placement)) {
                 try {
                     new LastWord(timing, apiThread.front().clockMicros())
                             .checkUnchangedSince(placement.version() * 1_000, "change to the placement");

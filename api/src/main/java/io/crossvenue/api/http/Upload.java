@@ -8,11 +8,14 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.router.shard.desk.DeskBounds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +30,8 @@ final class Upload<T> {
     private final BiFunction<Desk, T, @Nullable T> rowIn;
     private final Desk before;
 
-    private record Plan<T>(int rows, List<T> changed, List<Stage<T>> stages) {}
+    /** @param confirmed stands for the rows that the desk already has, and goes with the first step */
+    private record Plan<T>(int rows, List<T> changed, List<DeskChange> confirmed, List<Stage<T>> stages) {}
 
     private record Stage<T>(List<T> rows, List<Step<T>> steps) {}
 
@@ -58,12 +62,16 @@ final class Upload<T> {
             Function<List<T>, CompletableFuture<?>> check) {
         return call.offLoop(() -> {
                     List<T> rows = reader.apply(call.bytes());
-                    List<T> changed = rows.stream()
-                            .filter(row -> !alreadyHas.test(before, row))
-                            .toList();
+                    Map<Boolean, List<T>> byHeld =
+                            rows.stream().collect(Collectors.partitioningBy(row -> alreadyHas.test(before, row)));
+                    List<T> changed = byHeld.getOrDefault(false, List.of());
+                    List<T> same = byHeld.getOrDefault(true, List.of());
+                    List<DeskChange> confirmed = same.isEmpty() && !changed.isEmpty()
+                            ? List.of()
+                            : List.of(DeskChange.Confirmed.of(put.apply(same)));
                     DeskBounds.check(before, put.apply(changed));
                     after(before, put.apply(changed));
-                    return new Plan<>(rows.size(), changed, stages(split.apply(changed)));
+                    return new Plan<>(rows.size(), changed, confirmed, stages(split.apply(changed)));
                 })
                 .thenCompose(plan -> check.apply(plan.changed()).thenCompose(checked -> carryOut(plan, check)));
     }
@@ -110,23 +118,28 @@ final class Upload<T> {
     }
 
     /** A row repeats the columns that the file leaves out, so it may replace only what it was worked out from. */
-    private CompletableFuture<Desk> take(Step<T> step, Desk desk) {
+    private CompletableFuture<Desk> take(Step<T> step, Desk desk, List<DeskChange> with) {
+        List<DeskChange> parts =
+                Stream.concat(Stream.of(put.apply(step.rows())), with.stream()).toList();
         return step(desk, step.rows()).equals(step)
-                ? editor.amend(call, desk, put.apply(step.rows()))
+                ? editor.amend(call, desk, new DeskChange.Together(parts))
                 : CompletableFuture.failedFuture(new Problem(503, "another change to one of its rows came first"));
     }
 
     private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan, Function<List<T>, CompletableFuture<?>> check) {
-        // An earlier try may have saved every row without reaching every shard.
-        CompletableFuture<Desk> saved =
-                plan.changed().isEmpty() ? editor.awaitShards(before) : CompletableFuture.completedFuture(before);
+        CompletableFuture<Desk> saved = plan.changed().isEmpty()
+                ? editor.amend(call, before, new DeskChange.Together(plan.confirmed()))
+                : CompletableFuture.completedFuture(before);
+        List<DeskChange> unsaved = plan.confirmed();
         for (int index = 0; index < plan.stages().size(); index++) {
             Stage<T> stage = plan.stages().get(index);
             if (index > 0) {
                 saved = then(saved, desk -> check.apply(stage.rows()).thenApply(checked -> desk));
             }
             for (Step<T> step : stage.steps()) {
-                saved = then(saved, desk -> take(step, desk));
+                List<DeskChange> with = unsaved;
+                saved = then(saved, desk -> take(step, desk, with));
+                unsaved = List.of();
             }
         }
         return saved.thenApply(last -> HttpAnswer.ok(

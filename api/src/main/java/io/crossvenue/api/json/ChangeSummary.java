@@ -57,6 +57,8 @@ public final class ChangeSummary {
                     + missed.kill().describe() + ", which has since been turned off";
         } else if (change instanceof DeskChange.Abridged rows) {
             return counted(rows.what(), rows.rows());
+        } else if (change instanceof DeskChange.Confirmed confirmed) {
+            return of(confirmed.rows()).replaceFirst("^set", "confirmed");
         } else if (change instanceof DeskChange.Repaired repair) {
             return repair.note();
         }

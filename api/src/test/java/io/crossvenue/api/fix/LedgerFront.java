@@ -5,7 +5,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
@@ -445,11 +444,6 @@ final class LedgerFront implements Front {
     @Override
     public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
         throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Desk> awaitShards(DeskVersion version) {
-        return confirmDesk();
     }
 
     @Override

@@ -3,10 +3,12 @@ package io.crossvenue.api.http;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static io.crossvenue.api.http.TestServer.json;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -33,12 +35,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class DeskEditorTest {
     @AutoClose
     private final TestServer server = new TestServer();
+
+    private int skips;
 
     @ParameterizedTest
     @ValueSource(strings = {"t0", "t1199", "bob"})
@@ -170,11 +172,12 @@ class DeskEditorTest {
                 .isEqualTo("{\"rows\":2,\"changed\":1,\"revision\":2}");
         assertThat(json(server.call("POST", "/v1/admin/contracts", OPERATOR, csv))
                         .toString())
-                .isEqualTo("{\"rows\":2,\"changed\":0,\"revision\":2}");
+                .isEqualTo("{\"rows\":2,\"changed\":0,\"revision\":3}");
 
-        JsonNode last = json(server.get("/v1/admin/history?limit=1", OPERATOR)).at("/changes/0");
-        assertThat(last.path("summary").asText()).isEqualTo("set contracts: C1");
-        assertThat(last.path("by").asText()).isEqualTo("operator");
+        JsonNode last = json(server.get("/v1/admin/history?limit=2", OPERATOR));
+        assertThat(last.findValuesAsText("summary"))
+                .containsExactly("confirmed contracts: C0, C1", "set contracts: C1; confirmed contracts: C0");
+        assertThat(last.findValuesAsText("by")).containsOnly("operator");
     }
 
     @Test
@@ -291,21 +294,57 @@ class DeskEditorTest {
         assertThat(server.front.desk.revision()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, 0, OVERTAKEN", "1, 1, OVERTAKEN", "1, 1200, OVERTAKEN", "1200, 0, UNAVAILABLE", "9, 9, UNAVAILABLE"
+    })
+    void aRowThatAnUploadLeavesAsItIsOvertakesAnOlderChange(int same, int added, Refusal.Kind refusal) {
+        uploadContracts(same);
+        Timing held = afterAllChanges();
+        uploadContracts(same + added);
+
+        assertThatThrownBy(() -> leadersCheck(held, contract("X0")))
+                .isInstanceOfSatisfying(
+                        Refusal.class, why -> assertThat(why.kind()).isEqualTo(refusal));
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "A row that matches the desk saves nothing, so it leaves no date",
-            withExceptions = MultipleFailuresError.class)
-    void anUploadThatChangesNothingOvertakesAnOlderOne() {
-        long arrivedMicros = server.front.clockMicros() - 1_000_000;
-        Timing held = Timing.arrived(arrivedMicros, arrivedMicros, 1, 1);
-        DeskChange older = new DeskChange.PutContracts(List.of(new Contract("C0", "Held up", List.of())));
+    void itOvertakesNoChangeToAnotherRowAndNoRevocationInDoubt() {
+        String traders = IntStream.range(0, 9)
+                .mapToObj(n -> "t" + n + ",a-long-enough-key-" + n + "\n")
+                .collect(Collectors.joining("", "name,key\n", ""));
+        uploadContracts(1);
+        server.call("POST", "/v1/admin/traders", OPERATOR, traders);
+        Timing held = afterAllChanges();
+        uploadContracts(1);
+        assertThat(server.call("POST", "/v1/admin/traders", OPERATOR, traders).body())
+                .contains("\"changed\":0");
 
-        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, "name,title\nC0,Rain tomorrow\n")
-                        .statusCode())
+        assertThatCode(() -> leadersCheck(held, contract("C0"))).doesNotThrowAnyException();
+        assertThatCode(() -> leadersCheck(held, new DeskChange.RevokeKey("t0", "")))
+                .doesNotThrowAnyException();
+        assertThatThrownBy(() -> leadersCheck(held, new DeskChange.SetLimits("t0", Limits.DEFAULT)))
+                .hasMessageContaining("overtaken");
+    }
+
+    /** The date of a request that comes now. The clock then moves on, so that the next change is surely later. */
+    private Timing afterAllChanges() {
+        long arrivedMicros = server.front.clockMicros() + 500_000;
+        server.front.aheadMicros = ++skips * 1_000_000L;
+        return Timing.arrived(arrivedMicros, arrivedMicros, 1, 1).ageless();
+    }
+
+    private void uploadContracts(int count) {
+        String csv =
+                IntStream.range(0, count).mapToObj(n -> "X" + n + "\n").collect(Collectors.joining("", "name\n", ""));
+        assertThat(server.call("POST", "/v1/admin/contracts", OPERATOR, csv).statusCode())
                 .isEqualTo(200);
+    }
 
-        LastWord leadersCheck = new LastWord(held.ageless(), server.front.clockMicros());
-        assertSoftly(promise -> promise.assertThatThrownBy(() -> leadersCheck.checkDeskChange(server.front.desk, older))
-                .hasMessageContaining("overtaken"));
+    private static DeskChange contract(String name) {
+        return new DeskChange.PutContracts(List.of(new Contract(name, "Held up", List.of())));
+    }
+
+    private void leadersCheck(Timing timing, DeskChange change) {
+        new LastWord(timing, server.front.clockMicros()).checkDeskChange(server.front.desk, change);
     }
 }

@@ -3,15 +3,16 @@ package io.crossvenue.api.http;
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.replication.Placement;
 import java.io.IOException;
 import java.net.http.HttpResponse;
 import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PlacementCallsTest {
     private static final String PATH = "/v1/admin/placement";
@@ -62,24 +63,25 @@ class PlacementCallsTest {
         assertThat(tooFew.body()).contains("add a router first");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A placement that is already so saves nothing, so it leaves no date",
-            withExceptions = MultipleFailuresError.class)
-    void aCommandThatChangesNothingOvertakesAnOlderOne() throws InterruptedException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCommandThatChangesNothingOvertakesAnOlderOne(boolean routerIsBehind) throws InterruptedException {
         assertThat(change(
                                 "{'add':[{'id':3,'peer':'d:1','http':'https://d:2'},{'id':4,'peer':'e:1','http':'https://e:2'}]}")
                         .statusCode())
                 .isEqualTo(202);
+        Placement before = server.placement().join().placement();
+        Thread.sleep(20); // Less would count as simultaneous.
         String decided = Instant.now().toString();
         Thread.sleep(300); // Less would not count as held up.
         assertThat(change("{'replicas':3}").statusCode()).isEqualTo(202);
+        server.heardFirst.addAll(routerIsBehind ? List.of(before) : List.of());
 
         HttpResponse<String> held = server.send(server.request("POST", PATH, OPERATOR, "{\"replicas\":5}")
                         .header(TimingHeaders.DECIDED, decided))
                 .join();
 
-        assertSoftly(promise -> promise.assertThat(held.body()).contains("overtaken"));
+        assertThat(held.body()).contains("overtaken");
     }
 
     private HttpResponse<String> change(String body) {

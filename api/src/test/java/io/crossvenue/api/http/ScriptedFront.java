@@ -7,7 +7,6 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
@@ -67,6 +66,7 @@ final class ScriptedFront implements Front {
     volatile boolean reopening;
     volatile boolean listingsInUse;
     volatile boolean shardAway;
+    volatile long aheadMicros;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
             0,
@@ -151,11 +151,6 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Desk> awaitShards(DeskVersion version) {
-        return shardAway ? refuse(Refusal.Kind.OUTCOME_UNKNOWN) : CompletableFuture.completedFuture(desk);
-    }
-
-    @Override
     public CompletableFuture<?> checkListings(List<Contract> contracts) {
         return listingsInUse ? refuse(Refusal.Kind.CONFLICT) : CompletableFuture.completedFuture(contracts);
     }
@@ -173,7 +168,7 @@ final class ScriptedFront implements Front {
             return CompletableFuture.failedFuture(refusal);
         }
         deskListeners.forEach(Runnable::run);
-        return awaitShards(desk.version());
+        return shardAway ? refuse(Refusal.Kind.OUTCOME_UNKNOWN) : CompletableFuture.completedFuture(desk);
     }
 
     @Override
@@ -244,7 +239,7 @@ final class ScriptedFront implements Front {
 
     @Override
     public long clockMicros() {
-        return System.currentTimeMillis() * 1_000;
+        return System.currentTimeMillis() * 1_000 + aheadMicros;
     }
 
     @Override

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The real HTTP server on a free port, in front of a scripted cluster. */
 final class TestServer implements LocalRouter, AutoCloseable {
@@ -43,6 +44,9 @@ final class TestServer implements LocalRouter, AutoCloseable {
     final ScriptedFront front = new ScriptedFront();
     final HttpClient client = HttpClient.newHttpClient();
     final List<Integer> vouchedWithout = new CopyOnWriteArrayList<>();
+    /** Old placements that a router which was paused still has when a command comes. */
+    final List<Placement> heardFirst = new CopyOnWriteArrayList<>();
+
     volatile Guarantees guarantees = Guarantees.ALL;
     private volatile Placement placement = new Membership(
                     0, List.of(new Address("a", 1), new Address("b", 1), new Address("c", 1)), 1, 3)
@@ -158,21 +162,22 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     @Override
     public CompletableFuture<PlacementKeeper.Progress> placement() {
-        return changePlacement(UnaryOperator.identity());
+        return CompletableFuture.completedFuture(
+                new PlacementKeeper.Progress(placement, List.of(placement.isMoving() ? "its turn" : "")));
     }
 
     @Override
     public CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command) {
         try {
-            Placement wanted = command.apply(placement);
-            if (!wanted.equals(placement)) {
-                placement = new Placement(System.currentTimeMillis(), wanted.routers(), wanted.shards());
-            }
+            Placement wanted = Stream.concat(heardFirst.stream(), Stream.of(placement))
+                    .map(command)
+                    .toList()
+                    .get(heardFirst.size());
+            placement = new Placement(System.currentTimeMillis(), wanted.routers(), wanted.shards());
         } catch (IllegalArgumentException e) {
             return CompletableFuture.failedFuture(e);
         }
-        return CompletableFuture.completedFuture(
-                new PlacementKeeper.Progress(placement, List.of(placement.isMoving() ? "its turn" : "")));
+        return placement();
     }
 
     @Override

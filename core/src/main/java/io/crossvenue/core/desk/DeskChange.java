@@ -73,6 +73,14 @@ public sealed interface DeskChange {
         }
     }
 
+    /** Rows that an operator asked for, and that the desk already had. It changes nothing, but overtakes held-up changes to them. */
+    record Confirmed(DeskChange rows) implements DeskChange {
+        /** Of many rows it keeps only the number, from the start, so that history never has to abridge it. */
+        public static DeskChange of(DeskChange put) {
+            return new Confirmed(DeskChanges.abridged(put));
+        }
+    }
+
     /** Several changes that take effect together. */
     record Together(List<DeskChange> changes) implements DeskChange {}
 

@@ -126,7 +126,7 @@ public final class DeskChanges {
                     .mapToInt(line -> rows(line.revision().change()))
                     .sum();
         }
-        return change instanceof DeskChange.IfStillAt ? 0 : 1;
+        return change instanceof DeskChange.IfStillAt || change instanceof DeskChange.Confirmed ? 0 : 1;
     }
 
     private static Stream<DeskChange> pieces(DeskChange part) {

@@ -44,6 +44,14 @@ public final class DeskRows {
                 .anyMatch(row -> row.name.equals(ANY) ? tables.contains(row.table) : own.contains(row));
     }
 
+    /** The rows that a change confirmed, as changes that would set them. Those that it only counts may be any of their kind. */
+    public static DeskChange confirmedBy(DeskChange change, boolean named) {
+        return new DeskChange.Together(DeskChanges.each(change, DeskChange.Confirmed.class)
+                .map(DeskChange.Confirmed::rows)
+                .filter(rows -> DeskChanges.isAbridged(rows) != named)
+                .toList());
+    }
+
     private static Stream<DeskChange> parts(DeskChange change) {
         return DeskChanges.each(change, DeskChange.class)
                 .filter(part ->

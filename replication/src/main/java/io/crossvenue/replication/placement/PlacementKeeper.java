@@ -73,12 +73,13 @@ public final class PlacementKeeper {
     }
 
     /**
-     * Completes once the command is part of the placement. It fails with what the command throws, or with a {@link
-     * TimeoutException} if shard 0 has not decided; the command may then still take effect.
+     * Completes once the command is part of a placement that was decided since. So even one that changes nothing leaves a
+     * new version, by which older commands know that they were overtaken. It fails with what the command throws, or with a
+     * {@link TimeoutException} if shard 0 has not decided; the command may then still take effect.
      */
     public CompletableFuture<Progress> change(UnaryOperator<Placement> command) {
         CompletableFuture<Progress> done = new CompletableFuture<>();
-        loop.execute(() -> propose(command, PROPOSALS_MAX, done));
+        loop.execute(() -> propose(command, nextVersion(), PROPOSALS_MAX, done));
         return done;
     }
 
@@ -97,7 +98,8 @@ public final class PlacementKeeper {
         });
     }
 
-    private void propose(UnaryOperator<Placement> command, int proposalsLeft, CompletableFuture<Progress> done) {
+    private void propose(
+            UnaryOperator<Placement> command, long leastVersion, int proposalsLeft, CompletableFuture<Progress> done) {
         Placement wanted;
         try {
             wanted = command.apply(current());
@@ -105,7 +107,7 @@ public final class PlacementKeeper {
             done.completeExceptionally(e);
             return;
         }
-        if (wanted.equals(current())) {
+        if (wanted.equals(current()) && current().version() >= leastVersion) {
             done.complete(progressNow());
         } else if (proposalsLeft == 0) {
             done.completeExceptionally(new TimeoutException("shard 0's leader has not recorded the change"));
@@ -113,7 +115,7 @@ public final class PlacementKeeper {
             Revision revision = Revision.of(wanted, nextVersion());
             port.tellAll(PlacementFormat.encode(revision));
             proposer.accept(revision);
-            loop.schedule(REPORT_EVERY_NS, () -> propose(command, proposalsLeft - 1, done));
+            loop.schedule(REPORT_EVERY_NS, () -> propose(command, leastVersion, proposalsLeft - 1, done));
         }
     }
 

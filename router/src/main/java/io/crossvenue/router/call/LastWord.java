@@ -11,7 +11,6 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.Comparator;
-import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -71,10 +70,8 @@ public record LastWord(Timing timing, long nowMicros) {
     public void checkDeskChange(Desk desk, DeskChange change) {
         boolean stop = DeskRows.onlyStops(change);
         Predicate<DeskChange> undone = DeskRows.undoneBy(change);
-        List<Revision> history = desk.history();
-        Saved latest = history.stream()
-                .filter(revision -> compare(revision.dated()) != Saved.EARLIER && undone.test(revision.change()))
-                .map(revision -> compare(revision.dated()))
+        Saved latest = desk.history().stream()
+                .map(revision -> compare(revision, undone))
                 .max(Comparator.naturalOrder())
                 .orElse(Saved.EARLIER);
         if (!stop || latest != Saved.PERHAPS_LATER) {
@@ -103,6 +100,16 @@ public record LastWord(Timing timing, long nowMicros) {
     private boolean isOwnStep(ChangeDate saved) {
         return saved.sharesSourceWith(timing.date())
                 && saved.sequence() == timing.date().sequence();
+    }
+
+    /** A revision that is about other rows counts as earlier. */
+    private Saved compare(Revision revision, Predicate<DeskChange> undone) {
+        Saved saved = compare(revision.dated());
+        DeskChange change = revision.change();
+        if (saved == Saved.EARLIER || undone.test(change) || undone.test(DeskRows.confirmedBy(change, true))) {
+            return saved;
+        }
+        return undone.test(DeskRows.confirmedBy(change, false)) ? Saved.PERHAPS_LATER : Saved.EARLIER;
     }
 
     private Saved compare(ChangeDate saved) {

@@ -5,7 +5,6 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
@@ -265,11 +264,6 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
         return deskCalls.change(by, change, timing);
-    }
-
-    @Override
-    public CompletableFuture<Desk> awaitShards(DeskVersion version) {
-        return deskCalls.awaitShards(version);
     }
 
     /** For a change that a router makes for itself. It waits only for shard 0. */

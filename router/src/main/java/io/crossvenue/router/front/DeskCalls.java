@@ -81,12 +81,6 @@ final class DeskCalls {
         return thenOwn(delivery.after(save(token, by, change, timing)));
     }
 
-    /** See {@link Front#awaitShards}. */
-    CompletableFuture<Desk> awaitShards(DeskVersion saved) {
-        return thenOwn(new DeskDelivery(loop, shards, leaders)
-                .after(CompletableFuture.completedFuture(new Notice.DeskAt(0, saved))));
-    }
-
     /** Completes once shard 0 has committed the change. */
     CompletableFuture<Notice.DeskAt> save(String by, DeskChange change, Timing timing) {
         return save(tokenOf(by, change, timing), by, change, timing);

@@ -3,7 +3,6 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
@@ -144,9 +143,6 @@ public interface Front {
      * than five seconds.
      */
     CompletableFuture<Desk> change(String by, DeskChange change, Timing timing);
-
-    /** Completes once every shard has committed this version of the desk. */
-    CompletableFuture<Desk> awaitShards(DeskVersion version);
 
     /** Fails with {@code CONFLICT} if saving these would replace a symbol under open orders, or take one that is in use. */
     CompletableFuture<?> checkListings(List<Contract> contracts);
