@@ -9,6 +9,6 @@
 **Fix.** A query asks only for the fills after those that are booked without a gap. If an answer leaves size unpriced, the next pass starts from the first fill.
 A venue with no list of corrections is still asked for them all, since only an answer would show a bust whose report was lost.
 
-**Left open.** Queries are bounded by count, not by their answers' size. Hundreds of children that each filled hundreds of times while the session was down can still drop it again before all are read.
+**Left open at first.** Queries were bounded by count, not by their answers' size: see `bug-many-childrens-fills-unread.md`.
 
 **Test.** `OneChildsTroubleTest.anAnswerRepeatsBookedFillsOnlyIfThatCanShowSomething`.

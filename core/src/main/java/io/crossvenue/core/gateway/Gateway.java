@@ -444,7 +444,12 @@ public final class Gateway {
     private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
         boolean answer = report.queryId() != 0;
         if (answer) {
-            answered(watch, report.queryId(), report.atMicros(), report.asOfMicros());
+            answered(
+                    watch,
+                    report.queryId(),
+                    report.atMicros(),
+                    report.asOfMicros(),
+                    report.executions().size());
         } else {
             if (report.state() != ChildState.REJECTED) {
                 poller.health.traded();
@@ -481,7 +486,7 @@ public final class Gateway {
     }
 
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
-        answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros());
+        answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
         boolean ours = watch.covers(answer.queryId());
         if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
@@ -506,9 +511,9 @@ public final class Gateway {
         }
     }
 
-    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros) {
+    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros, int fills) {
         timing.answered(atMicros, asOfMicros);
-        poller.health.answered(queryId);
+        poller.health.answered(queryId, fills);
         if (watch != null && queryId == watch.lastQueryId) {
             timing.roundTrip(watch.lastQueryNs, time.nowNs());
         } else if (watch != null && watch.askedFirst(queryId)) {

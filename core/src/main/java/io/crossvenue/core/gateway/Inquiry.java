@@ -37,12 +37,13 @@ abstract class Inquiry extends WatchList.Link {
         leftUnder = stored == null ? null : Finality.of(stored);
     }
 
-    /** This is the only place where a query about one child is written. */
-    final void query(VenueConnection session, long queryId) {
+    /** Returns the cumulative size after which it has asked for fills. */
+    final long query(VenueConnection session, long queryId) {
         lastQueryId = queryId;
         firstQueryId = Math.min(firstQueryId, queryId);
-        session.query(
-                venueOrder, queryId, fills.ask(queryId, session.guarantees().reportsBusts() ? bookedThrough : 0));
+        long afterSize = fills.ask(queryId, session.guarantees().reportsBusts() ? bookedThrough : 0);
+        session.query(venueOrder, queryId, afterSize);
+        return afterSize;
     }
 
     /** Whether the query left since this inquiry's first. An earlier one's "not found" proves nothing. */

@@ -273,7 +273,10 @@ final class MessageScheduler {
         boolean sweep = kept > 0;
         double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
         boolean behind = health.silent() || health.queriesUnread() > unreadMax;
-        boolean room = roomForMessage(kept, now) && queries.has(kept, now) && (!behind || trickle.has(0, now));
+        boolean room = roomForMessage(kept, now)
+                && queries.has(kept, now)
+                && health.answers().hasRoom(sweep)
+                && (!behind || trickle.has(0, now));
         if (room) {
             if (behind) {
                 trickle.take();

@@ -377,7 +377,7 @@ final class StatusPoller {
             if (inquiry.cancels()) {
                 scheduler.cancelStray(child.childId(), () -> current.cancel(child));
             }
-            scheduler.askAside(child, () -> inquiry.query(current, newQueryId()));
+            scheduler.askAside(child, () -> query(inquiry, current, child.size()));
         }
         inquiry.alarm = time.after(inquiry.delayNs(), () -> askAside(inquiry, false));
     }
@@ -404,7 +404,6 @@ final class StatusPoller {
 
     private void sendQuery(ChildWatch watch) {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
-        long queryId = newQueryId();
         watch.lastQueryNs = time.nowNs();
         watch.firstQueryNs = watch.firstQueryNs == ChildWatch.NEVER ? watch.lastQueryNs : watch.firstQueryNs;
         watch.asked++;
@@ -412,7 +411,8 @@ final class StatusPoller {
             pace.asked();
         }
         health.sent();
-        watch.query(Objects.requireNonNull(session), queryId);
+        boolean fillsHeard = watch.writtenNs != ChildWatch.NEVER && watch.writtenNs - logonNs >= 0;
+        query(watch, Objects.requireNonNull(session), fillsHeard ? watch.filled : watch.venueOrder.size());
         if (watch.alarm == null) {
             watch.suspect = true;
             active.add(watch);
@@ -421,6 +421,11 @@ final class StatusPoller {
             await(watch, askAgainNs(watch));
         }
         watch.asleep = false;
+    }
+
+    private void query(Inquiry inquiry, VenueConnection connection, long mayHaveFilled) {
+        long queryId = newQueryId();
+        health.answers().asked(queryId, mayHaveFilled - inquiry.query(connection, queryId));
     }
 
     private long askAgainNs(ChildWatch watch) {

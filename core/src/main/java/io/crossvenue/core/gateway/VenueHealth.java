@@ -31,10 +31,12 @@ final class VenueHealth {
     private int unanswered;
     private long askedId;
     private long answeredId;
+    private AnswerWindow answers;
 
     VenueHealth(Time time, VenueTiming timing) {
         this.time = time;
         this.timing = timing;
+        answers = new AnswerWindow(time);
         awaitedUntilNs = time.nowNs();
         haltedUntilNs = time.nowNs();
         haltShownUntilNs = time.nowNs();
@@ -67,6 +69,7 @@ final class VenueHealth {
     void connected() {
         connected = true;
         answeredId = askedId;
+        answers = new AnswerWindow(time);
         heard();
     }
 
@@ -91,10 +94,16 @@ final class VenueHealth {
         askedId = queryId;
     }
 
-    void answered(long queryId) {
+    void answered(long queryId, int fills) {
         if (queryId <= askedId) {
             answeredId = Math.max(answeredId, queryId);
+            answers.answered(queryId, fills);
         }
+    }
+
+    /** This connection's. */
+    AnswerWindow answers() {
+        return answers;
     }
 
     /** How many queries have left since the newest one that was answered. The venue may not have read any of them. */

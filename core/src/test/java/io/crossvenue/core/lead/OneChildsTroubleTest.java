@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
@@ -61,6 +62,44 @@ class OneChildsTroubleTest {
         shard.a.answers(ChildState.CANCELLED, 40);
         shard.waitMillis(1_000);
         assertThat(asked).endsWith(0L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000})
+    void afterALogonQueriesLeaveOnlyAsFastAsTheirAnswersProveShort(int fillsOfEach) {
+        TestShard shard =
+                new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_000_000, 0, Fees.FREE), Outcome.YES);
+        shard.b.drop();
+        for (int i = 0; i < 200; i++) {
+            shard.submit(TestOrders.terms(Side.BUY, 1_024, 5_200, TimeInForce.GTC));
+        }
+        shard.a.drop();
+        shard.waitMillis(1);
+        shard.a.logOn();
+        assertThat(shard.a.queries).hasSize(16);
+        shard.waitMillis(300);
+        assertThat(shard.a.queries)
+                .as("one more, in case every answer was lost")
+                .hasSize(17);
+
+        for (int i = 0; i < 16; i++) {
+            List<Execution> fills = LongStream.range(0, fillsOfEach)
+                    .mapToObj(n -> ScriptedVenue.fill("x" + n, 1))
+                    .toList();
+            shard.a.says(new VenueReport.Found(
+                    shard.a.queried.get(i),
+                    shard.a.now(),
+                    shard.a.queries.get(i),
+                    shard.a.now(),
+                    ChildState.WORKING,
+                    fillsOfEach,
+                    fills,
+                    VenueReport.Trouble.NONE,
+                    ""));
+        }
+        shard.waitMillis(5);
+
+        assertThat(shard.a.queries.size() - 17).isCloseTo(fillsOfEach == 0 ? 32 : 16, within(2));
     }
 
     @ParameterizedTest

@@ -2,10 +2,12 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
@@ -18,8 +20,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A child gets more fills, unheard, than its venue's connection could carry in one answer. */
 class ManyFillsTest {
@@ -44,24 +46,30 @@ class ManyFillsTest {
         assertThat(routers.venue.stats().queries()).isBetween(FILLS / 1_024L, 150L);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Queries are bounded by count, so their answers overrun each new session",
-            withExceptions = MultipleFailuresError.class)
-    void theFillsOfManyChildrenAreAllFetched() {
-        int orders = 200;
-        Terms resting = new Terms(Side.BUY, Outcome.YES, 500, 4_000, TimeInForce.GTC, 0);
-        IntStream.range(0, orders).forEach(n -> routers.ask(front -> front.submit(key("o" + n), resting)));
+    /** Children that have not filled are asked about first, and so make long answers seem unlikely. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "1500, true"})
+    void theFillsOfManyChildrenAreAllFetched(int unfilled, boolean cancelled) {
+        int orders = unfilled + 200;
+        for (int n = 0; n < orders; n++) {
+            OrderKey key = key("o" + n);
+            Terms resting = new Terms(Side.BUY, Outcome.YES, 500, n < unfilled ? 3_000 : 4_000, TimeInForce.GTC, 0);
+            routers.ask(front -> front.submit(key, resting));
+        }
         routers.await(() -> routers.liveAtVenue() == orders);
 
-        sellUnheard(orders * 500);
+        sellUnheard(200 * 500);
+        if (cancelled) {
+            routers.runFor(50);
+            routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true)));
+        }
         routers.runFor(30_000);
 
-        assertThat(routers.venue.stats().fills()).isEqualTo(orders * 500L);
-        long heard = IntStream.range(0, orders)
-                .mapToLong(n -> routers.order("o" + n).filled())
-                .sum();
-        assertSoftly(promise -> promise.assertThat(heard).isEqualTo(orders * 500L));
+        assertThat(routers.venue.stats().fills()).isEqualTo(200 * 500);
+        assertThat(IntStream.range(0, orders)
+                        .mapToLong(n -> routers.order("o" + n).filled())
+                        .sum())
+                .isEqualTo(200 * 500);
     }
 
     private void sellUnheard(int singles) {
