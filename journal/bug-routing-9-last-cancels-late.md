@@ -8,7 +8,9 @@
 
 **Cost.** On a venue with no expiries, half as many of a crowd's children rest to the end, and the withdrawal starts half a second sooner.
 
-**Left open.** Urgent queries may spend that fifth too, so some cancels are still late on a venue that is both at its limit and slow to end its takers.
-`EarlyWithdrawalsTest.everyCancelLeavesByTheExpiryThoughQueriesSpendTheVenuesMessages` shows it, and is expected to fail.
+**Then queries.** Urgent queries could spend that fifth too, so some cancels were still late on a venue that was both at its limit and slow to end its takers.
+Now only cancels may spend it. Children leave a quarter, so that queries still go ahead of them. That shortens the burst of queries by a fifth and that of children by a sixteenth, and changes no rate.
+`EarlyWithdrawalsTest.everyCancelLeavesByTheExpiryThoughQueriesSpendTheVenuesMessages` shows it.
+Two tests held the old shares. `SickVenueTest` counts the children that a cut rate lets through, and now does so with a quarter kept. `StandingStateTest` relied on queries to empty the bucket, and now has the venue answer only the first cancels.
 
 **Test.** `EarlyWithdrawalsTest.everyCancelLeavesByTheExpiryThoughOtherOrdersSpendTheVenuesMessages`. The test of a tight limit now expects 40 to 50 children to stay, where it expected 90 to 100.

@@ -27,7 +27,10 @@ final class MessageScheduler {
     /** So it may have no more queries unread than its limit allows in this time. */
     private static final double UNREAD_SEC = 0.4;
 
-    private static final double KEPT_FROM_CHILDREN = 0.2;
+    /** Shares of the burst. Early withdrawals count on the first, for the cancels that they leave until an expiry. */
+    private static final double KEPT_FOR_CANCELS = 0.2;
+
+    private static final double KEPT_FROM_CHILDREN = 0.25;
     private static final double KEPT_FROM_SWEEPS = 0.3;
     /** Stuck children are asked about for as long as they last, so together they get only this share of the queries. */
     private static final double STUCK_SHARE = 0.25;
@@ -274,6 +277,7 @@ final class MessageScheduler {
         double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
         boolean behind = health.silent() || health.queriesUnread() > unreadMax;
         boolean room = roomForMessage(kept, now)
+                && messages.has(KEPT_FOR_CANCELS, now)
                 && queries.has(kept, now)
                 && health.answers().hasRoom(sweep)
                 && (!behind || trickle.has(0, now));

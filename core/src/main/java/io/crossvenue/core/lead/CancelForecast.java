@@ -13,7 +13,7 @@ final class CancelForecast {
 
     /**
      * At {@link #VENUE_SHARE} this is a quarter of a second's messages. That many can go by the expiry: those that
-     * waiting children must leave unspent, and those of the 100 ms by which the cancels start ahead.
+     * children and queries must leave unspent, and those of the 100 ms by which the cancels start ahead.
      */
     private static final long VENUE_BURST_MICROS = 500_000;
 

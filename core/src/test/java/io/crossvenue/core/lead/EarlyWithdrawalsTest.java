@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -25,8 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** What a leader or a venue could not cancel promptly at the expiry is withdrawn before it. */
 class EarlyWithdrawalsTest {
@@ -103,13 +100,8 @@ class EarlyWithdrawalsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Urgent queries may spend the messages that the last cancels were planned on",
-            withExceptions = MultipleFailuresError.class)
     void everyCancelLeavesByTheExpiryThoughQueriesSpendTheVenuesMessages() {
-        List<String> late = lateBesideTakers(false);
-
-        assertSoftly(promise -> promise.assertThat(late).isEmpty());
+        assertThat(lateBesideTakers(false)).isEmpty();
     }
 
     /** The children of a crowd whose cancels have not been sent by its expiry. Takers that do not end are asked about. */

@@ -116,9 +116,9 @@ class SickVenueTest {
             shard.waitMillis(3);
         }
 
-        // The rate fell to 100 and then to 50. That gives 11 messages in this time, of which 8 are kept from children.
-        shard.waitMillis(220);
-        assertThat(childrenSentOf(50)).isEqualTo(2);
+        // The rate fell to 100 and then to 50. That gives 12 messages in this time, of which 11 are kept from children.
+        shard.waitMillis(240);
+        assertThat(childrenSentOf(50)).isEqualTo(1);
 
         shard.waitMillis(8_000);
         shard.a.logOn();

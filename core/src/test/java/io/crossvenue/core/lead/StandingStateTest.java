@@ -101,7 +101,8 @@ class StandingStateTest {
         shard.waitMillis(3);
         assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first).isLessThan(MANY * 2 / 3);
 
-        confirmCancels(3);
+        List.copyOf(shard.a.cancels).forEach(child -> shard.a.tells(child.childId(), ChildState.CANCELLED));
+        shard.waitMillis(3);
         assertThat(stopped(Stop.KILL_SWITCH)).isEqualTo(first + UNFINISHED_MAX);
     }
 
