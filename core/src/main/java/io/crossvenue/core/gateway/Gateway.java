@@ -40,6 +40,7 @@ public final class Gateway {
     private final int shards;
     private final StatusPoller poller;
     private final VenueTiming timing;
+    private final TripProbe probe;
     private final VenueExpiry expiry;
     private final MassStatus massStatus;
     private final CorrectionPoller corrections;
@@ -88,6 +89,7 @@ public final class Gateway {
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
         timing = poller.timing;
+        probe = new TripProbe(time, poller);
         expiry = new VenueExpiry(time, poller, queryTiming);
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
@@ -456,7 +458,7 @@ public final class Gateway {
             }
             trouble(report.trouble(), false);
             if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
-                timing.roundTrip(watch.writtenNs, time.nowNs());
+                probe.timed(watch.venueOrder, watch.writtenNs);
             }
         }
         if (watch != null && expiry.canWait(watch, report)) {
@@ -514,8 +516,9 @@ public final class Gateway {
     private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros, int fills) {
         timing.answered(atMicros, asOfMicros);
         poller.health.answered(queryId, fills);
+        probe.answered(queryId);
         if (watch != null && queryId == watch.lastQueryId) {
-            timing.roundTrip(watch.lastQueryNs, time.nowNs());
+            probe.timed(watch.venueOrder, watch.lastQueryNs);
         } else if (watch != null && watch.askedFirst(queryId)) {
             timing.noticeSlowness(watch.firstQueryNs, time.nowNs());
         }

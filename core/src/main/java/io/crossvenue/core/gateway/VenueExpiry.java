@@ -87,7 +87,7 @@ public final class VenueExpiry {
                 ? !needsExpiry
                         && !cancelDue(order)
                         && !arrivesAfter(order.terms().expireAtMicros())
-                : expiry - timing.venueMicros(time.nowNs()) > timing.measuredRoundTripNs() / 1_000;
+                : expiry - timing.venueMicros(time.nowNs()) > timing.quickRoundTripNs(time.nowNs()) / 1_000;
     }
 
     /** Whether it is time to cancel those of the order's resting children that their venue will not end. */

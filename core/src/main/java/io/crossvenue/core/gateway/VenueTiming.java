@@ -14,7 +14,7 @@ public final class VenueTiming {
     /** So many slow trips, one after the other, show that the venue has changed. One stall delays only one of them. */
     public static final int SLOW_TRIPS = 3;
 
-    /** Only a message can show that a venue has become quicker, so old trips must not keep every child from it. */
+    /** Queries may stay slow after orders have become quick, so old trips must not keep every child from a venue. */
     private static final long TRIPS_BIND_NS = 60_000 * Time.MILLIS;
 
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
@@ -23,6 +23,7 @@ public final class VenueTiming {
     private long leastSlowNs;
     private long slowTripEndedNs;
     private long lastTripNs;
+    private long bestTripNs = Long.MAX_VALUE;
     private long lastTripEndedNs;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
@@ -38,16 +39,22 @@ public final class VenueTiming {
         return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
     }
 
-    /** The median: 0 until there are enough samples, and never the guess. */
-    public long measuredRoundTripNs() {
-        return roundTrips.measured() ? roundTrips.at(0.5) : 0;
-    }
-
     /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */
     long quickRoundTripNs(long nowNs) {
         return nowNs - lastTripEndedNs < TRIPS_BIND_NS && roundTrips.measured()
                 ? Math.min(lastTripNs, roundTrips.at(0.1))
                 : 0;
+    }
+
+    /** Whether nothing has been timed for that long, and the venue may well be quicker than it last was. */
+    boolean slowAndQuiet(long nowNs, long forNs) {
+        long tripNs = quickRoundTripNs(nowNs);
+        return nowNs - lastTripEndedNs >= forNs && (tripNs > ROUND_TRIP_GUESS_NS || tripNs - JITTER_NS > bestTripNs);
+    }
+
+    /** A venue may answer queries more slowly than orders, so this can only make it seem nearer. */
+    void probed(long tookNs) {
+        lastTripNs = Math.min(lastTripNs, tookNs);
     }
 
     /** How far behind its engine the venue's status answers are. */
@@ -77,6 +84,7 @@ public final class VenueTiming {
         recent.add(sentNs, nowNs);
         lastTripNs = nowNs - sentNs;
         lastTripEndedNs = nowNs;
+        bestTripNs = Math.min(bestTripNs, lastTripNs);
         noticeSlowness(sentNs, nowNs);
         roundTrip(nowNs - sentNs);
     }

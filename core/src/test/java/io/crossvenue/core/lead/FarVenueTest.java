@@ -6,7 +6,6 @@ import static io.crossvenue.core.order.Side.BUY;
 import static io.crossvenue.core.order.TimeInForce.GTD;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
@@ -15,12 +14,11 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A's round trip is 400 ms, and it is cheaper than B. */
 class FarVenueTest {
@@ -81,18 +79,37 @@ class FarVenueTest {
         assertThat(venuesOf(shard.submit(workingFor(150)))).containsExactly("A");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Nothing measures a venue again while no child is sent to it",
-            withExceptions = MultipleFailuresError.class)
-    void aVenueThatWasSlowForAMomentIsTriedAgainWithinSeconds() {
+    @ParameterizedTest
+    @CsvSource({"5, A", "290, A", "310, B", "2000, B"})
+    void aQuietVenueThatWasSlowIsMeasuredAgainWithinSeconds(long tripMillis, String venue) {
         learnTheTrip();
         shard.b.asks(5_100, 1_000_000);
-        shard.waitMillis(10_000);
+        shard.a.onQuery = (queryId, afterSize) -> shard.time.after(
+                tripMillis * 1_000_000,
+                () -> shard.a.says(new VenueReport.Found(
+                        shard.a.child().childId(),
+                        shard.a.now(),
+                        queryId,
+                        shard.a.now(),
+                        ChildState.FILLED,
+                        100,
+                        List.of(),
+                        VenueReport.Trouble.NONE,
+                        "")));
+        shard.waitMillis(1_500);
 
-        long order = shard.submit(workingFor(150));
+        assertThat(venuesOf(shard.submit(workingFor(150)))).containsExactly(venue);
+    }
 
-        assertSoftly(promise -> promise.assertThat(venuesOf(order)).containsExactly("A"));
+    @Test
+    void aQuietVenueIsAskedForAMinuteAtMost() {
+        learnTheTrip();
+        shard.waitMillis(60_000);
+        shard.a.queries.clear();
+
+        shard.waitMillis(60_000);
+
+        assertThat(shard.a.queries).isEmpty();
     }
 
     private void learnTheTrip() {
