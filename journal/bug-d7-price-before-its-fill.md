@@ -6,14 +6,15 @@
 
 **Cause.** A correction tells of its fill, but has only the new figures, and a booked fill never changes.
 
-**Fix.** `EarlyPrices` holds such a price on the leader, and books only the cumulative size. That makes the gateway ask, and the answer has the fill. The list's cursor does not pass a price that is held, so a successor reads it again.
-It is booked as before if an answer accounts for the whole child with the new figures alone, or after a minute.
+**Fix.** `EarlyPrices` keeps such a price in the ledger, among its order's words, and books only the cumulative size. That makes the gateway ask, and the answer has the fill. The price is then booked as a correction.
+The leader adds a fill at the new price if an answer accounts for the whole child with the new figures alone, or still has only those after 20 queries. If an operator settles the child first, the word corrects the operator's fill.
 
-At first it held prices from every venue. `CorrectionsTest` showed that a takeover then loses one, unless it can be read again. So a venue with no list of corrections is booked as before. A lost correction is worse than a fill that shows its final price.
+**What failed.** The first fix held the price in the leader's memory, and kept the list's cursor from passing it. A venue with no list could not be read again, so a takeover lost the price, and such venues were left as they were.
+It also gave up after a minute, so an outage of that length brought the bug back, and one held price held up a venue's whole list. Storing the price ended all three.
 
 A lead is closed with it: a new price past the order's limit now quarantines the venue, under the new ledger rules.
 The first version of that judged by today's limit, and two of 100 simulator seeds quarantined an honest venue. An amended order is now judged by its child's own price.
 
-**Cost.** Such an order ends one query later.
+**Cost.** Such an order ends one query later. If its venue never answers, it pauses like any order with an unanswered child.
 
 **Test.** `ReportOrderTest`, and `CorrectionsTest.reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult`.

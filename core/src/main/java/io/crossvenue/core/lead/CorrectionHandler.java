@@ -42,7 +42,6 @@ final class CorrectionHandler {
     private final Function<String, Gateway> gateways;
     private final Time time;
     private final Leader.Listener listener;
-    private final EarlyPrices earlyPrices;
     private final OrderStaging staging;
     private final PagedAnswers pages = new PagedAnswers();
 
@@ -60,7 +59,6 @@ final class CorrectionHandler {
         this.gateways = gateways;
         this.time = time;
         this.listener = listener;
-        earlyPrices = new EarlyPrices(time);
         staging = new OrderStaging(proposals, listener::whenCommitted);
     }
 
@@ -68,13 +66,6 @@ final class CorrectionHandler {
     static boolean late(Order order, String childId) {
         Child child = order.child(childId);
         return order.isFinal() || (child != null && child.settledByHand());
-    }
-
-    /** A report about an open child, as it should be booked. A new price waits only if a successor could read it again. */
-    VenueReport.Found inOrder(Order order, Child child, VenueReport.Found report) {
-        return earlyPrices.holds(child.id()) || gateways.apply(child.venue()).listsCorrections()
-                ? earlyPrices.inOrder(order, child, report)
-                : report;
     }
 
     void settleByHand(Command.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
@@ -101,7 +92,6 @@ final class CorrectionHandler {
             };
             if (refusal == null) {
                 gateway.forget(child.id());
-                earlyPrices.forget(child.id());
                 ends.ended(
                         order.number(),
                         Objects.requireNonNull(proposals.order(order.number()).child(child.id())),
@@ -187,10 +177,8 @@ final class CorrectionHandler {
             @Override
             public void read(CorrectionPage page, Runnable done) {
                 bookAll(venue, oneForEachChild(page.reports()), () -> {
-                    if (page.reports().stream().noneMatch(report -> earlyPrices.holds(report.childId()))) {
-                        proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
-                        done.run();
-                    }
+                    proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
+                    done.run();
                 });
             }
         };
@@ -257,11 +245,7 @@ final class CorrectionHandler {
         Order order = found.order;
         String venue = found.child.venue();
         Command.Report command = Leader.command(order, found.child, report, 0);
-        boolean late = late(order, report.childId());
-        if (late) {
-            earlyPrices.forget(report.childId());
-        }
-        if (!late) {
+        if (!late(order, report.childId())) {
             gateways.apply(venue).learn(report);
         } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {
             proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through, true, venue));

@@ -5,6 +5,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -454,7 +455,7 @@ public final class Leader {
             } else if (report.state() == ChildState.FILLED) {
                 sizeAtVenue(order, before, report.filled());
             }
-            propose(command(order, before, corrections.inOrder(order, before, report), queries));
+            propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
             if (proposals.order(number).fills().size() >= Order.FILLS_CAP) {
                 propose(new Command.StopOrder(number, Stop.FILL_CAP, ""));
             }

@@ -491,7 +491,8 @@ public final class Ledger {
 
     private boolean report(OrderDraft draft, Command.Report report) {
         Child child = draft.child(report.childId());
-        ReportMerge merge = new ReportMerge(draft, child, report);
+        ReportMerge merge =
+                new ReportMerge(draft, child, report, rules.atLeast(LedgerRules.FROM_0_4) && !child.settledByHand());
         // Only older logs have reports about final orders, and there the alert alone holds the truth.
         boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
         String how = merge.contradiction().isEmpty()

@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.correction.CorrectionMerge;
+import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -17,10 +18,17 @@ final class ReportMerge {
     private final OrderDraft draft;
     private final Child child;
     private final Command.Report report;
+    private final boolean holdsPrices;
     private long itemised;
     private String contradiction = "";
 
+    /** Books a fill that is first heard of through a new price at that price. */
     ReportMerge(OrderDraft draft, Child child, Command.Report report) {
+        this(draft, child, report, false);
+    }
+
+    ReportMerge(OrderDraft draft, Child child, Command.Report report, boolean holdsPrices) {
+        this.holdsPrices = holdsPrices;
         this.draft = draft;
         this.child = Reductions.inLightOf(child, report);
         this.report = report;
@@ -37,12 +45,11 @@ final class ReportMerge {
 
     /** How a new price in the report breaks the order's limit. Empty if none does, or under rules that did not look. */
     static String repricedPastLimit(Ledger ledger, OrderDraft draft, Command.Report report) {
-        if (!draft.corrected() || !ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
+        if (!draft.learned() || !ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
             return "";
         }
         return report.executions().stream()
-                .filter(each ->
-                        each.restatement() != null && !each.restatement().bust())
+                .filter(Execution::reprices)
                 .filter(each -> pastLimit(draft.old, draft.child(report.childId()), each))
                 .map(each -> "corrected " + each.execId() + " to " + Dollars.priceText(each.price()) + " with a fee of "
                         + Dollars.moneyText(each.feeMicros()) + ", which breaks the limit")
@@ -59,7 +66,8 @@ final class ReportMerge {
 
     /** Returns whether the report told us anything new. */
     boolean apply() {
-        List<Execution> executions = report.executions();
+        List<Execution> executions =
+                holdsPrices ? EarlyPrices.inOrder(draft, child, report.executions()) : report.executions();
         boolean restates = false;
         for (int i = 0; i < executions.size(); i++) {
             add(executions.get(i));
@@ -68,11 +76,12 @@ final class ReportMerge {
         if (restates) {
             executions.forEach(new CorrectionMerge(draft, child)::restate);
         }
-        long filled = Math.max(child.filled(), Math.max(report.filled(), itemised));
+        long told = itemised + (holdsPrices ? EarlyPrices.sizeHeld(draft, child) : 0);
+        long filled = Math.max(child.filled(), Math.max(report.filled(), told));
         ChildState state = nextState(filled);
         check(filled, state);
         if (state == child.state() && filled == child.filled() && itemised == child.itemised()) {
-            return draft.corrected();
+            return draft.learned();
         }
         boolean acknowledged = child.acknowledgedAtMicros() == 0 && provesArrival(state);
         boolean ends = state.ended() && !child.state().ended();

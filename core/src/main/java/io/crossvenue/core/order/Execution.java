@@ -27,6 +27,11 @@ public record Execution(
         this(execId, price, size, feeMicros, 0, LiquidityFlag.UNKNOWN, null);
     }
 
+    /** Whether it is a new price or fee. */
+    public boolean reprices() {
+        return restatement != null && !restatement.bust();
+    }
+
     /** The fill that a bust or a new price tells of. */
     public Execution plain() {
         return new Execution(execId, price, size, feeMicros, venueAtMicros, liquidity, null);

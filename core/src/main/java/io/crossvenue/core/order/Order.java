@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param version counts changes to its shard's orders: each change to any of them takes a higher number
  * @param corrections oldest first. They never change {@code fills}, {@link #filled} or the status.
  * @param end null unless it has gained a correction or a word since it became final
- * @param words what venues have said of the children that an operator gave fills, from which their corrections follow
+ * @param words what venues have said of the children that an operator gave fills, from which their corrections follow,
+ *     and new prices that wait for their fills
  * @param hold why some of it is at no venue
  * @param amendedAt the date of its newest amendment
  */

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One thing that a venue said of a child to which an operator gave fills: a fill, a bust, a new price, or how much the
- * child has filled. It is stored, so components are only ever added, at the end.
+ * child has filled. Of any other child it is a new price that waits for its fill. It is stored, so components are only ever added, at the end.
  *
  * @param execution null if it tells only a size
  * @param filled the child's cumulative size; 0 with an execution

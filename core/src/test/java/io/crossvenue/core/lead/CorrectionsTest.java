@@ -102,9 +102,9 @@ class CorrectionsTest {
                 other.a.listsCorrections(words.stream()
                         .filter(word -> word.restatement() != null)
                         .toList());
-                assertThat(other.order(order).fills()).as("seed %d", seed).allMatch(fill -> fill.price() == 5_000);
             }
 
+            assertThat(other.order(order).fills()).as("seed %d", seed).allMatch(fill -> fill.price() == 5_000);
             assertThat(other.order(order).netFills())
                     .as("seed %d", seed)
                     .extracting(Fill::execId, Fill::price, Fill::size)

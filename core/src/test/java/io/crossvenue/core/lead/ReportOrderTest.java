@@ -2,7 +2,7 @@ package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Amendment;
@@ -21,8 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Fills end as their venue has them, however the news came. */
 class ReportOrderTest {
@@ -43,7 +41,11 @@ class ReportOrderTest {
                 "price price list fill",
                 "price takeover answer",
                 "list takeover fill list",
-                "lastPage answer"
+                "lastPage answer",
+                "noList price fill",
+                "noList price price answer",
+                "noList price takeover fill",
+                "noList price takeover price fill price"
             })
     void aFillKeepsItsOwnPriceAndTheNewOneIsACorrection(String news) {
         long number = shard.restOnA();
@@ -56,6 +58,7 @@ class ReportOrderTest {
                 case "answer" -> shard.a.answers(ChildState.FILLED, 100, FILL, CHEAPER);
                 case "lastPage" -> shard.a.reports(ChildState.WORKING, 0, CHEAPER);
                 case "list" -> list(CHEAPER);
+                case "noList" -> shard.a.guarantees = Guarantees.ALL.withoutLists();
                 default -> shard.newLeader();
             }
         }
@@ -78,16 +81,34 @@ class ReportOrderTest {
     }
 
     @Test
-    void aChildThatIsNeverAnsweredForHoldsUpTheListOnlyForAMinute() {
-        shard.restOnA();
+    void aVenueThatGivesOnlyNewPricesInPagesIsBelievedInTheEnd() {
+        long number = shard.restOnA();
+        shard.a.reports(ChildState.FILLED, 100, fill("w", 60));
+        Execution word = ScriptedVenue.restated(fill("x", 40).withPrice(4_900), NEW_PRICE);
+
+        shard.waitMillis(100);
+        shard.a.answers(ChildState.FILLED, 100, word);
+        assertThat(shard.order(number).filled()).isEqualTo(60);
+        shard.waitMillis(20_000);
+        shard.a.answers(ChildState.FILLED, 100, word);
+
+        assertThat(shard.order(number).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    void aPriceWaitsOutAnyOutageAndHoldsUpNoList() {
+        long number = shard.restOnA();
         shard.waitMillis(2_500);
         list(CHEAPER);
-        assertThat(shard.ledger.followUps().correctionCursor("A")).isZero();
-
-        shard.waitMillis(60_000);
-        list(CHEAPER);
-
         assertThat(shard.ledger.followUps().correctionCursor("A")).isEqualTo(1);
+
+        shard.waitMillis(120_000);
+        shard.a.reports(ChildState.PENDING, 100, CHEAPER);
+        shard.a.reports(ChildState.FILLED, 100, FILL);
+
+        assertThat(shard.order(number).fills()).extracting(Fill::price).containsExactly(5_000);
+        assertThat(shard.order(number).netFills()).extracting(Fill::price).containsExactly(4_900);
+        assertThat(shard.order(number).words()).isEmpty();
     }
 
     @Test
@@ -160,21 +181,20 @@ class ReportOrderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A new price is held back only if a successor could read it again",
-            withExceptions = MultipleFailuresError.class)
-    void aFillKeepsItsOwnPriceOnAVenueWithNoListOfCorrections() {
-        shard.a.guarantees = Guarantees.ALL.withoutLists();
-        shard.newLeader();
+    void aPriceThatWaitedForItsFillCorrectsAnOperatorsFill() {
         long number = shard.restOnA();
-
         shard.a.reports(ChildState.PENDING, 100, CHEAPER);
+        shard.a.drop();
+        shard.waitMillis(3_000);
+        shard.settle(number, false, fill("phone", 100));
+        shard.archive();
+        shard.newLeader();
+
         shard.a.reports(ChildState.FILLED, 100, FILL);
 
-        Order order = shard.order(number);
-        assertThat(order.status()).isEqualTo(Status.FILLED);
-        assertSoftly(promise ->
-                promise.assertThat(order.fills()).extracting(Fill::price).containsExactly(5_000));
+        assertThat(shard.order(number).netFills())
+                .extracting(Fill::price, Fill::size)
+                .containsExactly(tuple(4_900, 100L));
     }
 
     private void settleWhileAwayAndHearNotFound(long number) {
