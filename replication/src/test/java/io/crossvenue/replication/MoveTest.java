@@ -231,7 +231,7 @@ class MoveTest {
         List<Address> addresses = grown.membership(3, grown.machine(3)).routers();
         IntStream.range(3, 6)
                 .forEach(router -> added.put(router, new Placement.Member(addresses.get(router), "", false)));
-        change(grown, 0, now -> PlacementPlanner.add(now, added));
+        change(grown, 0, now -> PlacementPlanner.add(now, added, router -> true));
         added.keySet().forEach(grown::start);
         for (int leaver : first) {
             List<Integer> next =

@@ -49,6 +49,9 @@ public interface LocalRouter {
     /** See {@link PlacementKeeper#change}. */
     CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command);
 
+    /** Whether that router runs, as far as this one can tell. Any thread may call it. */
+    boolean hears(int router);
+
     void handOver();
 
     void vouchWithout(int router);

@@ -76,7 +76,7 @@ final class PlacementCalls {
         };
     }
 
-    private static UnaryOperator<Placement> command(JsonFields body) {
+    private UnaryOperator<Placement> command(JsonFields body) {
         Refusal.require(
                 Stream.of("add", "move", "retire", "replicas").filter(body::has).count() == 1,
                 "give one of add, move, retire and replicas");
@@ -84,7 +84,7 @@ final class PlacementCalls {
             SortedMap<Integer, Placement.Member> added = new TreeMap<>();
             body.objects("add", List.of("id", "peer", "http"))
                     .forEach(each -> added.put(each.count("id"), member(each)));
-            return placement -> PlacementPlanner.add(placement, added);
+            return placement -> PlacementPlanner.add(placement, added, local::hears);
         } else if (body.has("move")) {
             JsonFields move = body.object("move", List.of("shard", "from", "to"));
             int shard = move.count("shard");

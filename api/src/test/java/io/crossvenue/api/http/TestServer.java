@@ -181,6 +181,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     @Override
+    public boolean hears(int router) {
+        return true;
+    }
+
+    @Override
     public void handOver() {}
 
     @Override

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.replication.placement.PlacementKeeper.Progress;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.virtual.Machine;
@@ -109,7 +110,8 @@ final class Growth {
             story.accept(FaultInjector.line(world.nowNs() - startNs, kindOf(command), command.toString()));
             cluster.routers.forEach(router -> backups.computeIfAbsent(
                     router.machine(), machine -> machine.disk().copy()));
-            ask(command, planOf(command));
+            command.add().forEach(cluster::addressOfAdded);
+            ask(command);
         }
         if (cluster.placement().isMoving() && world.nowNs() + DOWN_NS < faultsEndNs && random.nextInt(12) == 0) {
             kill(any(cluster.routers));
@@ -169,16 +171,17 @@ final class Growth {
 
     /** A router that is behind might refuse what the cluster would do, so it is not asked. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void ask(ScenarioEvent.Place command, UnaryOperator<Placement> plan) {
+    private void ask(ScenarioEvent.Place command) {
         Incarnation asked =
                 cluster.routers.get(any(cluster.placement().active())).running();
         if (asked == null
                 || asked.router.placement().version() < cluster.placement().version()) {
-            world.schedule(POLL_NS, () -> ask(command, plan));
+            world.schedule(POLL_NS, () -> ask(command));
             return;
         }
         boolean[] over = {false};
-        asked.router.placementKeeper().change(plan).whenComplete((progress, failure) -> {
+        PlacementKeeper keeper = asked.router.placementKeeper();
+        keeper.change(planOf(command, keeper)).whenComplete((progress, failure) -> {
             if (!over[0] && (failure == null || failure instanceof IllegalArgumentException)) {
                 over[0] = true;
                 asking = false;
@@ -190,12 +193,12 @@ final class Growth {
         world.schedule(ANSWER_WITHIN_NS, () -> {
             if (!over[0]) {
                 over[0] = true;
-                ask(command, plan);
+                ask(command);
             }
         });
     }
 
-    private UnaryOperator<Placement> planOf(ScenarioEvent.Place command) {
+    private UnaryOperator<Placement> planOf(ScenarioEvent.Place command, PlacementKeeper keeper) {
         ScenarioEvent.Place.Move move = command.move();
         Integer retire = command.retire();
         Integer replicas = command.replicas();
@@ -208,7 +211,7 @@ final class Growth {
         }
         SortedMap<Integer, Placement.Member> added = new TreeMap<>();
         command.add().forEach(id -> added.put(id, new Placement.Member(cluster.addressOfAdded(id), "", false)));
-        return placement -> PlacementPlanner.add(placement, added);
+        return placement -> PlacementPlanner.add(placement, added, keeper::hears);
     }
 
     private ScenarioEvent.Place draw() {

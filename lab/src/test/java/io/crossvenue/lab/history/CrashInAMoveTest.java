@@ -4,7 +4,6 @@ import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.PATIENCE;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.replication.Placement;
@@ -13,17 +12,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A minority of the routers is down while replicas move. */
 class CrashInAMoveTest {
     private Routers routers;
 
     @Test
-    @ExpectedToFail(
-            value = "The newcomer gets its vote only from all the replicas that stay",
-            withExceptions = MultipleFailuresError.class)
     void oneCrashOfFourRoutersDuringAMoveStopsNoCancel() {
         routers = Routers.spread(1, 1, 4);
         routers.rest("resting");
@@ -39,13 +33,10 @@ class CrashInAMoveTest {
         CompletableFuture<?> cancel = leader.send(front -> front.cancel(ANN, new OrderRef.ByKey(key("resting"))));
         routers.await(cancel::isDone);
 
-        assertSoftly(promise -> promise.assertThat(cancel).isCompleted());
+        assertThat(cancel).isCompleted();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A step waits for every replica that stays, and the second dead one is among them",
-            withExceptions = MultipleFailuresError.class)
     void twoDeadRoutersOfFiveCanBeRetired() {
         routers = Routers.spread(1, 1, 7);
         change(now -> PlacementPlanner.setReplicas(now, 5));
@@ -57,7 +48,7 @@ class CrashInAMoveTest {
         dead.forEach(router -> change(now -> PlacementPlanner.retire(now, router)));
         routers.runFor(PATIENCE.toMillis());
 
-        assertSoftly(promise -> promise.assertThat(placement().replicasOf(0)).doesNotContainAnyElementsOf(dead));
+        assertThat(placement().replicasOf(0)).doesNotContainAnyElementsOf(dead);
     }
 
     private void change(UnaryOperator<Placement> command) {

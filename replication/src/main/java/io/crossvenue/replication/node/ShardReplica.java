@@ -20,10 +20,13 @@ import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.raft.PreferredLeader;
 import io.crossvenue.replication.raft.RaftReplica;
+import io.crossvenue.replication.recovery.Bequest;
 import io.crossvenue.replication.recovery.DurableState;
+import io.crossvenue.replication.recovery.Inheritance;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -48,12 +51,15 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final StateMachine machine;
     private final BooleanSupplier cold;
     private final DiskWorker diskWorker;
+    private final CopyClient copies;
+    private final List<RecoveryResponder> bequests = new ArrayList<>();
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
     /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
     private final AtomicInteger attempt = new AtomicInteger();
 
     private @Nullable RecoveryResponder responder;
+    private @Nullable Inheritance inheritance;
     private @Nullable Recovery recovery;
     private @Nullable DurableLog log;
     private @Nullable RaftReplica raft;
@@ -74,6 +80,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.witness = witness;
         this.machine = machine;
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
+        this.copies = new CopyClient(group, port, folder.format(), diskWorker);
     }
 
     void start() {
@@ -88,25 +95,48 @@ final class ShardReplica implements Replica, AutoCloseable {
             group.place(newer);
             return;
         }
-        if (raft != null && newer.routers().indexOf(group.self()) == group.rank()) {
+        bequests.forEach(RecoveryResponder::close);
+        bequests.clear();
+        int rank = group.rank();
+        int replicas = group.routers().size();
+        if (raft != null && newer.routers().indexOf(group.self()) == rank) {
             stopServingPeers();
             group.place(newer);
             raft.regroup();
             servePeers();
+            for (int added = replicas; added < newer.routers().size(); added++) {
+                bequests.add(Bequest.offer(group, port, replicas, added, this::tellState));
+            }
             return;
         }
         if (raft != null) {
-            leaveRaft(() -> {});
+            leaveRaft(() -> {}, last -> {
+                if (group.placement().epoch() == newer.epoch() && group.rank() < 0) {
+                    bequests.add(Bequest.offer(group, port, replicas, rank, reply -> reply.accept(last)));
+                }
+            });
         } else if (log == null) {
             attempt.incrementAndGet();
-            stopServingPeers();
-            if (recovery != null) {
-                recovery.abandon();
-                recovery = null;
-            }
+            giveUpJoining();
             group.loop().execute(ifCurrent(this::load));
         }
         group.place(newer);
+    }
+
+    private void giveUpJoining() {
+        stopServingPeers();
+        stopInheriting();
+        if (recovery != null) {
+            recovery.abandon();
+            recovery = null;
+        }
+    }
+
+    private void stopInheriting() {
+        if (inheritance != null) {
+            inheritance.abandon();
+            inheritance = null;
+        }
     }
 
     private Runnable ifCurrent(Runnable task) {
@@ -261,17 +291,42 @@ final class ShardReplica implements Replica, AutoCloseable {
             });
             return;
         }
+        List<Integer> former = port.placement().formerReplicasOf(group.shard());
+        if (isNewcomer(found) && !former.isEmpty()) {
+            waitingFor = "the log of the shard's former replicas";
+            inheritance = new Inheritance(group, port, copies, former, copy -> inherited(copy, stored));
+            inheritance.start(() -> recover(found));
+        } else {
+            recover(found);
+        }
+    }
+
+    private boolean isNewcomer(Found found) {
+        return found.stored.condition() == StoredLog.Condition.EMPTY
+                && found.testimony == null
+                && group.placement().joining().contains(group.self());
+    }
+
+    private void recover(Found found) {
         LOG.info("Shard {}: asking its other replicas before it joins, because {}", group.shard(), suspicion(found));
+        newRecovery(found.stored, found.stored).start();
+    }
+
+    /** It may come late, while a recovery waits for a replica that is down. */
+    private void inherited(ReplicaCopy copy, StoredLog before) {
+        if (recovery == null || !recovery.hasSpoken()) {
+            giveUpJoining();
+            newRecovery(new StoredLog(copy, 0, StoredLog.Condition.INTACT), before)
+                    .carryOn();
+        }
+    }
+
+    private Recovery newRecovery(StoredLog own, StoredLog onDisk) {
         waitingFor = "";
-        recovery = new Recovery(
-                group,
-                port,
-                new CopyClient(group, port, folder.format(), diskWorker),
-                stored,
-                witness,
-                copy -> recovered(copy, stored));
+        Recovery begun = new Recovery(group, port, copies, own, witness, copy -> recovered(copy, onDisk));
+        recovery = begun;
         servePeers();
-        recovery.start();
+        return begun;
     }
 
     private String suspicion(Found found) {
@@ -295,6 +350,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     private void recovered(ReplicaCopy copy, StoredLog before) {
+        stopInheriting();
         install(copy, before, serial -> {
             waitingFor = FINISHED_ORDERS;
             Runnable joinNow = ifCurrent(
@@ -331,10 +387,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     /** Leaves Raft, and does what a new process would do with no witness to vouch for it. */
     private void startAgain(String why, Runnable onDisk) {
         LOG.error("Shard {}: leaving its group to recover, because {}", group.shard(), why);
-        leaveRaft(onDisk);
+        leaveRaft(onDisk, last -> {});
     }
 
-    private void leaveRaft(Runnable onDisk) {
+    /** @param whenLeft told, in a later turn, the replica's last state, once that is synced and can no longer change */
+    private void leaveRaft(Runnable onDisk, Consumer<DurableState> whenLeft) {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
@@ -345,6 +402,7 @@ final class ShardReplica implements Replica, AutoCloseable {
             written.close();
             log = null;
             witness.retire();
+            group.loop().execute(() -> whenLeft.accept(DurableState.of(written)));
             diskWorker.run(onDisk, ifCurrent(this::load));
         });
     }
@@ -365,9 +423,15 @@ final class ShardReplica implements Replica, AutoCloseable {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.supersede(router, question.claim());
+            tellState(reply);
+            raft.supersede(group.self(), question.yours());
+        }
+    }
+
+    private void tellState(Consumer<DurableState> reply) {
+        if (raft != null && log != null) {
             DurableState durableState = DurableState.of(log);
             log.whenDurable(() -> reply.accept(durableState));
-            raft.supersede(group.self(), question.yours());
         }
     }
 }

@@ -3,12 +3,15 @@ package io.crossvenue.replication.peer;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** The newest placement that this router has on its disk. Any thread may use it. */
 public final class CurrentPlacement {
     private final List<Runnable> followers = new CopyOnWriteArrayList<>();
+    private final Map<Integer, List<Integer>> former = new ConcurrentHashMap<>();
     private volatile Placement placement;
 
     public CurrentPlacement(Placement first) {
@@ -19,7 +22,17 @@ public final class CurrentPlacement {
         return placement;
     }
 
+    /** The shard's routers before they last changed, as far as this process has seen. Empty if they have not. */
+    public List<Integer> formerReplicasOf(int shard) {
+        return former.getOrDefault(shard, List.of());
+    }
+
     public void set(Placement stored) {
+        for (int shard = 0; shard < placement.shards().size(); shard++) {
+            if (!placement.replicasOf(shard).equals(stored.replicasOf(shard))) {
+                former.put(shard, placement.replicasOf(shard));
+            }
+        }
         placement = stored;
         followers.forEach(Runnable::run);
     }

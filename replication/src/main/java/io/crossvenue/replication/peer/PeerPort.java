@@ -36,6 +36,7 @@ public final class PeerPort implements Peers {
     private final Set<Link> presences = new LinkedHashSet<>();
     private final Map<String, PeerService> services = new ConcurrentHashMap<>();
     private final Map<Integer, Long> toldVersions = new ConcurrentHashMap<>();
+    private final Map<Integer, Integer> presencesOf = new ConcurrentHashMap<>();
     private Consumer<Link> onPresenceOpened = link -> {};
     private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
 
@@ -84,6 +85,11 @@ public final class PeerPort implements Peers {
         return present(now).stream()
                 .filter(router -> toldVersions.getOrDefault(router, Long.MAX_VALUE) > now.version())
                 .toList();
+    }
+
+    /** Whether that is this router, or one that it has a link with. Any thread may call it. */
+    public boolean hears(int router) {
+        return router == membership.self() || presencesOf.getOrDefault(router, 0) > 0;
     }
 
     /** Sends on every presence link. Call it on the port's loop. */
@@ -195,6 +201,7 @@ public final class PeerPort implements Peers {
             router = opened.router();
             directory.countPresence(router, weight);
             presences.add(opened);
+            presencesOf.merge(router, 1, Integer::sum);
             onPresenceOpened.accept(opened);
         }
 
@@ -206,7 +213,9 @@ public final class PeerPort implements Peers {
         @Override
         public void closed() {
             directory.countPresence(router, -weight);
-            presences.remove(link);
+            if (presences.remove(link)) {
+                presencesOf.merge(router, -1, Integer::sum);
+            }
         }
     }
 }

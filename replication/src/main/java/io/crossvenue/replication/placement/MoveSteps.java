@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the shards to their goals, one step at a time. A step replaces one replica, or adds two. The replicas that stay
- * are a majority before it and after, and a newcomer gets its vote only by recovering from them.
+ * are a majority before it and after, so a newcomer that inherits nothing can recover from them.
  */
 record MoveSteps(Placement placement, Reports reports) {
     private static final int NO_ONE = -1;
@@ -81,8 +81,17 @@ record MoveSteps(Placement placement, Reports reports) {
                 return Optional.of("router " + router + " to copy the finished orders (" + report.percent() + "%)");
             }
         }
-        // Each must have voted in this epoch, or two steps together could leave out a whole majority.
-        List<Integer> late = notVoting(shard, Placement.without(placement.replicasOf(shard), leaver(shard)));
+        ShardPlacement now = placement.shard(shard);
+        List<Integer> staying = Placement.without(now.routers(), leaver(shard));
+        List<Integer> late = notVoting(shard, staying);
+        // They must have voted in this epoch, or two steps together could leave the shard without a majority.
+        if (staying.size() - late.size() > afterStep(shard).size() / 2) {
+            // Another step would make the last one's newcomers begin again.
+            late = late.stream()
+                    .filter(now.joining()::contains)
+                    .filter(now.goal()::contains)
+                    .toList();
+        }
         return late.isEmpty() ? Optional.empty() : Optional.of("routers " + late + " to be ready");
     }
 

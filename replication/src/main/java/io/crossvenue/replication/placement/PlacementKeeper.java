@@ -83,6 +83,11 @@ public final class PlacementKeeper {
         return done;
     }
 
+    /** Whether the router runs, as far as this one can tell. */
+    public boolean hears(int router) {
+        return port.hears(router);
+    }
+
     public CompletableFuture<Progress> progress() {
         return CompletableFuture.supplyAsync(this::progressNow, loop);
     }

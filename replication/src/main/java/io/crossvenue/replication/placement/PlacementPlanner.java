@@ -10,6 +10,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -17,7 +18,6 @@ import java.util.stream.IntStream;
  * carried out throws {@link IllegalArgumentException}, which says why.
  */
 public final class PlacementPlanner {
-    /** Beyond five, newcomers could recover without the leader, which would go on counting the smaller majority. */
     private static final int RAISED_MAX = 5;
 
     private final Placement before;
@@ -35,14 +35,21 @@ public final class PlacementPlanner {
         }
     }
 
-    /** Adds routers, or takes retired ones back, and spreads the replicas over all. */
-    public static Placement add(Placement placement, SortedMap<Integer, Placement.Member> added) {
+    /**
+     * Adds routers, or takes retired ones back, and spreads the replicas over all.
+     *
+     * @param running tells which of the other routers are. One that is not gets no replica, and gives up those that a
+     *     move would wait for.
+     */
+    public static Placement add(
+            Placement placement, SortedMap<Integer, Placement.Member> added, Predicate<Integer> running) {
         PlacementPlanner plan = new PlacementPlanner(placement);
         added.forEach(plan::admit);
         if (plan.routers.equals(placement.routers())) {
             return placement;
         }
-        plan.spreadReplicas();
+        plan.spreadReplicas(
+                plan.active().stream().filter(running.or(added::containsKey)).toList());
         return plan.result();
     }
 
@@ -114,12 +121,14 @@ public final class PlacementPlanner {
         }
     }
 
-    private void spreadReplicas() {
+    private void spreadReplicas(List<Integer> running) {
         while (true) {
             int from = active().stream()
                     .max(Comparator.comparingLong(this::replicasOn))
                     .orElseThrow();
-            int to = emptiestOutside(List.of());
+            int to = running.stream()
+                    .min(Comparator.comparingLong(this::replicasOn))
+                    .orElseThrow();
             if (replicasOn(from) - replicasOn(to) <= 1) {
                 return;
             }
@@ -129,7 +138,10 @@ public final class PlacementPlanner {
                             goals.get(shard).contains(from) && !goals.get(shard).contains(to))
                     .min(Comparator.comparingLong(this::movesOf))
                     .orElseThrow());
-            goal.set(goal.indexOf(from), to);
+            List<Integer> down =
+                    goal.stream().filter(router -> !running.contains(router)).toList();
+            boolean wouldWait = !down.contains(from) && goal.size() - down.size() - 1 <= goal.size() / 2;
+            goal.set(goal.indexOf(wouldWait ? down.get(0) : from), to);
         }
     }
 

@@ -108,7 +108,7 @@ final class MessageCodec {
         } else if (message instanceof Offer m) {
             m.snapshot().write(to.put(OFFER));
         } else if (message instanceof Greeting m) {
-            to.put(GREETING).putLong(m.mine()).putLong(m.yours());
+            to.put(GREETING).putLong(m.mine()).putLong(m.yours()).putInt(m.replicas());
         } else if (message instanceof Reclaim) {
             to.put(RECLAIM);
         } else if (message instanceof GetReady) {
@@ -150,7 +150,9 @@ final class MessageCodec {
                 yield new LogTail(base, BinaryFields.naturalLong(from), RaftEntry.readAll(from, base.term()));
             }
             case OFFER -> new Offer(Position.read(from));
-            case GREETING -> new Greeting(BinaryFields.naturalLong(from), BinaryFields.naturalLong(from));
+            case GREETING ->
+                new Greeting(
+                        BinaryFields.naturalLong(from), BinaryFields.naturalLong(from), BinaryFields.natural(from));
             case RECLAIM -> new Reclaim();
             case GET_READY -> new GetReady();
             case KNOWN ->

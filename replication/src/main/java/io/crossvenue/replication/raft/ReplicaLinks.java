@@ -29,6 +29,7 @@ final class ReplicaLinks {
     private final Map<Integer, Long> linkedAtNs = new TreeMap<>();
     private final PeerPort port;
     private final LinkSet redials;
+    private int replicas;
     private boolean closed;
 
     /** What happens on the links. */
@@ -58,10 +59,15 @@ final class ReplicaLinks {
         regroup();
     }
 
-    /** Keeps links to the group's routers as they are now, and to no others. Of each pair, the lower number dials. */
+    /**
+     * Keeps links to the group's routers as they are now, and to no others. Of each pair, the lower number dials. Two of
+     * three and three of five need not meet, so only replicas that count the same number may link.
+     */
     void regroup() {
+        boolean grown = replicas != group.routers().size();
+        replicas = group.routers().size();
         List.copyOf(links.keySet()).stream()
-                .filter(router -> !group.isPeer(router))
+                .filter(router -> grown || !group.isPeer(router))
                 .forEach(this::drop);
         redials.keep(
                 group.others().stream().filter(router -> router > group.self()).toList());
@@ -157,7 +163,7 @@ final class ReplicaLinks {
     private void greeted(Link link, ReplicaMessage.Greeting greeting) {
         int router = link.router();
         supersede(group.self(), greeting.yours());
-        if (closed || !group.isPeer(router)) {
+        if (closed || !group.isPeer(router) || greeting.replicas() != replicas) {
             link.close();
         } else if (greeting.mine() < generationOf(router)) {
             group.count(ReplicationEvent.OLD_GENERATION_REFUSED);
@@ -180,7 +186,7 @@ final class ReplicaLinks {
             link = opened;
             if (!closed && group.isPeer(opened.router())) {
                 opened.send(MessageCodec.encode(
-                        new ReplicaMessage.Greeting(log.generation(), generationOf(opened.router()))));
+                        new ReplicaMessage.Greeting(log.generation(), generationOf(opened.router()), replicas)));
             } else {
                 opened.close();
             }

@@ -7,8 +7,11 @@ import java.util.List;
 
 /** What replicas say to each other. The sender is the other end of the link. */
 sealed interface ReplicaMessage {
-    /** The first message each way: the sender's generation, and the newest that it knows of the receiver. */
-    record Greeting(long mine, long yours) implements ReplicaMessage {}
+    /**
+     * The first message each way: the sender's generation, the newest that it knows of the receiver, and how many
+     * replicas it counts.
+     */
+    record Greeting(long mine, long yours, int replicas) implements ReplicaMessage {}
 
     /**
      * Entries, or a heartbeat.

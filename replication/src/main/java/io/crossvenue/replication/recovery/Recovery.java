@@ -66,6 +66,7 @@ public final class Recovery implements RecoveryResponder.Source {
     private boolean asking;
 
     private boolean abandoned;
+    private boolean answered;
     private boolean awaitedByPeer;
     /** The serial of the newest loss that was known when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
@@ -99,8 +100,19 @@ public final class Recovery implements RecoveryResponder.Source {
     }
 
     public void start() {
-        rounds.open(port);
+        rounds.open(port, group.others(), group.serviceOfEpoch(RecoveryResponder.SERVICE));
         ask();
+    }
+
+    /** In place of {@link #start}, for a log from an {@link Inheritance}: that life has forgotten nothing, and goes on. */
+    public void carryOn() {
+        claim = generationOf(group.self());
+        choose(own.copy(), ReplicationEvent.INHERITED);
+    }
+
+    /** Whether a peer may rely on what this has claimed or answered. */
+    public boolean hasSpoken() {
+        return claim > 0 || answered;
     }
 
     /** Gives up, as a process that died would. Nothing is chosen afterwards. */
@@ -149,6 +161,7 @@ public final class Recovery implements RecoveryResponder.Source {
     @Override
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         hardState = hardState.withGeneration(group.rankOf(router), question.claim());
+        answered = true;
         reply.accept(durableState());
         if (claim == 0
                 && question.claim() > 0

@@ -27,15 +27,19 @@ public final class RecoveryResponder {
         void answer(int router, RecoveryRequest question, Consumer<DurableState> reply);
     }
 
-    private RecoveryResponder(ReplicaGroup group, PeerPort port, Source source) {
+    private RecoveryResponder(ReplicaGroup group, PeerPort port, String service, Source source) {
         this.group = group;
         this.port = port;
         this.source = source;
-        this.service = group.serviceOfEpoch(SERVICE);
+        this.service = service;
     }
 
     public static RecoveryResponder serve(ReplicaGroup group, PeerPort port, Source source) {
-        RecoveryResponder responder = new RecoveryResponder(group, port, source);
+        return serve(group, port, group.serviceOfEpoch(SERVICE), source);
+    }
+
+    static RecoveryResponder serve(ReplicaGroup group, PeerPort port, String service, Source source) {
+        RecoveryResponder responder = new RecoveryResponder(group, port, service, source);
         port.serve(responder.service, group.loop(), () -> responder.new Interview());
         return responder;
     }

@@ -41,10 +41,9 @@ final class RecoveryRounds {
         this.listener = listener;
     }
 
-    void open(PeerPort port) {
-        for (int router : group.others()) {
-            redials.add(port.redial(
-                    router, group.serviceOfEpoch(RecoveryResponder.SERVICE), group.loop(), new Peer(router)));
+    void open(PeerPort port, List<Integer> routers, String service) {
+        for (int router : routers) {
+            redials.add(port.redial(router, service, group.loop(), new Peer(router)));
         }
         group.loop().schedule(group.beatNs(), this::refresh);
     }

@@ -11,11 +11,14 @@ import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.placement.MoveReport.Stage;
 import io.crossvenue.virtual.World;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -24,7 +27,7 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
     @Test
     void threeRoutersBecomeSixWithEvenReplicasAndLeaders() {
-        Placement grown = carryOut(PlacementPlanner.add(first(3, 6), members(3, 4, 5)));
+        Placement grown = carryOut(PlacementPlanner.add(first(3, 6), members(3, 4, 5), router -> true));
 
         for (int router : grown.active()) {
             assertThat(grown.shards())
@@ -44,7 +47,7 @@ class PlacementTest {
             int next = placement.routers().size();
             int retired = random.nextInt(next);
             for (UnaryOperator<Placement> command : List.<UnaryOperator<Placement>>of(
-                    now -> PlacementPlanner.add(now, members(next, next + 1, next + 2)),
+                    now -> PlacementPlanner.add(now, members(next, next + 1, next + 2), router -> true),
                     now -> PlacementPlanner.retire(now, retired),
                     now -> PlacementPlanner.setReplicas(now, 5))) {
                 placement = command.apply(random.nextBoolean() ? carryOut(placement) : placement);
@@ -67,7 +70,8 @@ class PlacementTest {
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(three, 4)).hasMessageContaining("odd");
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(first(7, 1), 7)).hasMessageContaining("only from 3 to 5");
         assertThatThrownBy(() -> PlacementPlanner.setReplicas(three, 1)).hasMessageContaining("cannot be lowered");
-        assertThatThrownBy(() -> PlacementPlanner.add(three, members(4))).hasMessageContaining("number is 3");
+        assertThatThrownBy(() -> PlacementPlanner.add(three, members(4), router -> true))
+                .hasMessageContaining("number is 3");
         assertThatThrownBy(() -> PlacementPlanner.move(three, 0, 0, 1)).hasMessageContaining("already has");
         assertThatThrownBy(() -> PlacementPlanner.move(three, 1, 0, 1)).hasMessageContaining("no shard 1");
     }
@@ -90,6 +94,48 @@ class PlacementTest {
     }
 
     @Test
+    void ofFiveReplicasAStepWaitsForThreeThatStayAndForTheLastStepsNewcomer() {
+        Placement five = carryOut(PlacementPlanner.setReplicas(first(7, 1), 5));
+        ShardPlacement moving = PlacementPlanner.move(five, 0, 4, 5).shard(0);
+        for (int voters = 0; voters < 1 << 5; voters++) {
+            for (List<Integer> joining : List.of(List.<Integer>of(), List.of(3))) {
+                Map<Integer, MoveReport> reports = new TreeMap<>();
+                reports.put(5, new MoveReport(0, moving.epoch(), Stage.COPIED, 100));
+                BitSet.valueOf(new long[] {voters}).stream()
+                        .forEach(
+                                router -> reports.put(router, new MoveReport(0, moving.epoch(), Stage.FOLLOWING, 100)));
+                Placement now =
+                        five.with(0, new ShardPlacement(moving.epoch(), moving.routers(), joining, moving.goal(), 0));
+
+                assertThat(steps(now, reports).waitingFor(0).equals("the step to commit"))
+                        .as("%s vote, and %s joins", reports.keySet(), joining)
+                        .isEqualTo(Integer.bitCount(voters & 0b1111) >= 3
+                                && reports.keySet().containsAll(joining));
+            }
+        }
+    }
+
+    @Test
+    void addingRoutersWaitsForNoneThatIsDown() {
+        for (int dead = 0; dead < 3; dead++) {
+            for (int shards = 1; shards < 9; shards++) {
+                for (SortedMap<Integer, Placement.Member> added : List.of(members(3), members(3, 4, 5))) {
+                    Predicate<Integer> running = Predicate.not(Predicate.isEqual(dead));
+                    Placement grown = carryOut(PlacementPlanner.add(first(3, shards), added, running), running);
+
+                    IntSummaryStatistics held = grown.active().stream()
+                            .filter(running)
+                            .mapToInt(router -> (int) grown.shards().stream()
+                                    .filter(shard -> shard.routers().contains(router))
+                                    .count())
+                            .summaryStatistics();
+                    assertThat(held.getMax() - held.getMin()).isLessThanOrEqualTo(1);
+                }
+            }
+        }
+    }
+
+    @Test
     void ofTwoRevisionsOfOneVersionOnlyTheFirstCountsEvenAcrossASnapshot() {
         List<Long> decided = new ArrayList<>();
         PlacementLog log = log(decided);
@@ -103,18 +149,24 @@ class PlacementTest {
         assertThat(decided).containsExactly(5L, 5L, 7L);
     }
 
-    /** Takes every step with routers that are always ready, and checks that a majority stays through each. */
     private static Placement carryOut(Placement start) {
+        return carryOut(start, router -> true);
+    }
+
+    /** Takes every step with routers that are ready if they run, and checks that a majority stays through each. */
+    private static Placement carryOut(Placement start, Predicate<Integer> running) {
         Placement placement = start;
         while (placement.isMoving()) {
             Placement before = placement;
             placement = new MoveSteps(
                             before,
-                            (shard, router) -> new MoveReport(
-                                    shard,
-                                    before.shard(shard).epoch(),
-                                    before.shard(shard).expects(router) ? Stage.COPIED : Stage.FOLLOWING,
-                                    100))
+                            (shard, router) -> !running.test(router)
+                                    ? null
+                                    : new MoveReport(
+                                            shard,
+                                            before.shard(shard).epoch(),
+                                            before.shard(shard).expects(router) ? Stage.COPIED : Stage.FOLLOWING,
+                                            100))
                     .next(1)
                     .orElseThrow();
             for (int shard = 0; shard < before.shards().size(); shard++) {

@@ -160,7 +160,7 @@ class EarlierLifeTest {
             loop.execute(() -> port.dial(REAL, "replication/raft/0", loop, this));
             assertThat(cluster.world.runUntil(() -> link != null, Duration.ofSeconds(1)))
                     .isTrue();
-            say(new ReplicaMessage.Greeting(generation, 0));
+            say(new ReplicaMessage.Greeting(generation, 0, 5));
         }
 
         void say(ReplicaMessage message) {

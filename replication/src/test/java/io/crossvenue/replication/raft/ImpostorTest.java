@@ -111,7 +111,7 @@ class ImpostorTest {
         private Link link;
 
         Impostor(int router, long generation, ReplicaMessage... first) {
-            opening.add(new ReplicaMessage.Greeting(generation, 0));
+            opening.add(new ReplicaMessage.Greeting(generation, 0, 3));
             opening.addAll(List.of(first));
             PeerPort port = Cluster.barePort(host, cluster.membership(0, cluster.machine(0)), Cluster.IDENTITY);
             loop.execute(() -> port.dial(router, "replication/raft/0", loop, this));

@@ -15,7 +15,7 @@ class MessageCodecTest {
     static List<ReplicaMessage> messages() {
         Position position = new Position(3, 70);
         return List.of(
-                new ReplicaMessage.Greeting(1, 2),
+                new ReplicaMessage.Greeting(1, 2, 3),
                 new ReplicaMessage.Append(
                         5,
                         position,

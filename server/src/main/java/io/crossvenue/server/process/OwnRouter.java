@@ -126,6 +126,11 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
+    public boolean hears(int other) {
+        return router.placementKeeper().hears(other);
+    }
+
+    @Override
     public void handOver() {
         router.handOver();
     }
