@@ -43,6 +43,8 @@ vouched away. Both are set aside at a start, and a router that has had the shard
 
 **The archive** is copied before the step, up to what the replicas had synced 100 ms earlier. The recovery waits for the rest, as it always has. **The clock** of a shard follows its routers.
 
+Since then, a newcomer [inherits its vote](bug-a11-crash-during-a-move.md) where it can, and a step [needs only a majority](bug-a13-two-dead-routers.md). That removed most of the cost below.
+
 ## What it costs
 From the step until the newcomer joins, the shard has used its allowance of one lost replica. Letting the newcomer inherit the leaver's folder would close most of that gap for
 moves, but not for growth, nor when the leaver is dead. It was not built. The simulator therefore takes a disk during a change only while no other router is joining.
