@@ -43,7 +43,7 @@ public final class Inheritance {
     private boolean asking;
     private boolean abandoned;
 
-    /** @param former the shard's routers before this one was among them */
+    /** The former routers are the shard's before this one was among them. */
     public Inheritance(
             ReplicaGroup group,
             PeerPort port,
@@ -69,7 +69,7 @@ public final class Inheritance {
         });
     }
 
-    /** @param whenLate run once, if the givers are away, slow, or have nothing to give. This goes on asking them. */
+    /** Runs the task once if the givers are away, slow, or have nothing to give, and still goes on asking them. */
     public void start(Runnable whenLate) {
         onLate = whenLate;
         boolean inReach = givers.stream().filter(port::hears).count() >= needed();
