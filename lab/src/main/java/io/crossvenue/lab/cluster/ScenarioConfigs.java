@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,7 +49,8 @@ record ScenarioConfigs(
 
         List<Map<String, Object>> routers = new ArrayList<>();
         for (int id = 0; id < scenario.cluster().routers(); id++) {
-            routers.add(Map.of(
+            // Sorted, since Map.of would write the keys in another order at each run.
+            routers.add(new TreeMap<>(Map.of(
                     "http",
                     ports.take(),
                     "fix",
@@ -58,7 +60,7 @@ record ScenarioConfigs(
                     "dataDir",
                     folder.dataDir(id),
                     "added",
-                    id >= scenario.cluster().founders()));
+                    id >= scenario.cluster().founders())));
         }
         List<VenueConfig> venues = new ArrayList<>();
         for (String name : scenario.venueNames()) {

@@ -48,8 +48,9 @@ public final class PlacementPlanner {
         if (plan.routers.equals(placement.routers())) {
             return placement;
         }
-        plan.spreadReplicas(
-                plan.active().stream().filter(running.or(added::containsKey)).toList());
+        plan.spreadReplicas(plan.active().stream()
+                .filter(running.or(router -> added.containsKey(router)))
+                .toList());
         return plan.result();
     }
 
