@@ -176,9 +176,12 @@ final class CorrectionHandler {
 
             @Override
             public void read(CorrectionPage page, Runnable done) {
+                long from = cursor();
                 bookAll(venue, oneForEachChild(page.reports()), () -> {
-                    proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
-                    done.run();
+                    if (from == cursor()) { // Otherwise the list is being read again from its start.
+                        proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
+                        done.run();
+                    }
                 });
             }
         };

@@ -9,14 +9,17 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.router.archive.ArchiveEvent;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A venue takes a fill back two or three seconds after it, when its order has left memory. */
@@ -88,6 +91,31 @@ class BustTest {
                 .singleElement()
                 .isEqualTo(routers.order("o"))
                 .matches(order -> order.netFilled() == 0);
+    }
+
+    @Test
+    void aBustThatWasInAnAcceptedGapOfTheArchiveIsBookedAgain() {
+        Routers routers = Routers.trading(1);
+        tradeWith(routers, BUSTS);
+        routers.runFor(1_200);
+        assertThat(routers.order("o").netFilled()).isEqualTo(40);
+        List<FolderBackup> archives = routers.nodes.stream()
+                .map(node -> FolderBackup.of(node, Path.of("/data/shard-0/archive")))
+                .toList();
+        routers.runFor(10_000);
+        IntStream.range(0, 40).forEach(n -> routers.trade("later " + n, 1));
+        routers.runFor(2_000);
+        assertThat(routers.order("o").netFilled()).isZero();
+        routers.nodes.forEach(node -> node.host.kill());
+        archives.forEach(FolderBackup::restoreAndStart);
+        routers.runFor(5_000);
+
+        routers.nodes.get(0).router.vouchWithout(0);
+        routers.awaitReady();
+        routers.runFor(5_000);
+
+        assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
+        assertThat(routers.order("o").netFilled()).isZero();
     }
 
     private static Order tradeWith(Routers routers, Faults faults) {

@@ -18,13 +18,9 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
-import io.crossvenue.platform.Disk;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -33,7 +29,7 @@ class DeskForkTest {
     private static final Path SHARD_0 = Path.of("/data/shard-0");
     private static final Kill ANNS_SWITCH = new Kill(Kill.Scope.TRADER, ANN.name());
 
-    private final List<Map<Path, byte[]>> backups = new ArrayList<>();
+    private final List<FolderBackup> backups = new ArrayList<>();
     private Routers routers;
 
     @Test
@@ -143,19 +139,7 @@ class DeskForkTest {
 
     private void backUp() {
         routers.runFor(1_000);
-        for (Routers.Node node : routers.nodes.subList(0, 3)) {
-            Map<Path, byte[]> files = new LinkedHashMap<>();
-            node.machine.disk().files().stream()
-                    .filter(file -> file.startsWith(SHARD_0))
-                    .forEach(file -> {
-                        try (Disk.File stored = node.host.disk().open(file)) {
-                            ByteBuffer bytes = ByteBuffer.allocate((int) stored.size());
-                            stored.read(bytes, 0);
-                            files.put(file, bytes.array());
-                        }
-                    });
-            backups.add(files);
-        }
+        routers.nodes.subList(0, 3).forEach(node -> backups.add(FolderBackup.of(node, SHARD_0)));
     }
 
     private void restore() {
@@ -167,15 +151,6 @@ class DeskForkTest {
         routers.runFor(100);
         List<Routers.Node> replicas = routers.nodes.subList(0, 3);
         replicas.forEach(node -> node.machine.powerOff());
-        for (Routers.Node node : replicas) {
-            Disk disk = node.machine.start().disk();
-            disk.delete(SHARD_0);
-            backups.get(node.id).forEach((file, bytes) -> {
-                try (Disk.File restored = disk.open(file)) {
-                    restored.write(ByteBuffer.wrap(bytes), 0);
-                }
-            });
-            node.start();
-        }
+        backups.forEach(FolderBackup::restoreAndStart);
     }
 }

@@ -24,8 +24,18 @@ sealed interface ArchiveMessage {
      */
     record WantOrders(long after, long through, long counted, boolean checked) implements ArchiveMessage {}
 
-    /** Every order with a version above {@code after}, through {@code through}. Older ones may have been removed. */
-    record Orders(long after, long through, List<Aged> orders, long highestRemoved, long removedDeadlineMicros)
+    /**
+     * Every order that is kept with a version above {@code after}, through {@code through}. Older ones may have been removed.
+     *
+     * @param lostThrough where the sender's last accepted gap ends
+     */
+    record Orders(
+            long after,
+            long through,
+            List<Aged> orders,
+            long highestRemoved,
+            long removedDeadlineMicros,
+            long lostThrough)
             implements ArchiveMessage {}
 
     /** In place of {@link Orders}: what the asker holds is not the start of this archive's history. */

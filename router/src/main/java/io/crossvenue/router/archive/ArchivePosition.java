@@ -7,7 +7,7 @@ package io.crossvenue.router.archive;
  * @param wholeAfter no order is missing between this version and {@code through}
  * @param removedThrough no order is left through this version
  * @param clockMillis how long routers have had the store open, which is the only clock that ages its orders
- * @param lostThrough where the last gap ends that an operator accepted here; 0 if there is none
+ * @param lostThrough where the last gap ends that an operator accepted, here or where the orders were copied from; 0 if there is none
  * @param highestRemoved no order with a higher number has been removed or skipped
  * @param removedDeadlineMicros no order that has been removed or skipped had a later deadline for its entry
  */
@@ -26,6 +26,11 @@ record ArchivePosition(
         // An earlier release's store lacks these. No order's number is above its version.
         highestRemoved = highestRemoved == 0 ? wholeAfter : highestRemoved;
         removedDeadlineMicros = removedDeadlineMicros == 0 && wholeAfter > 0 ? UNKNOWN : removedDeadlineMicros;
+    }
+
+    /** Orders through this version are too old to be copied. Those before an accepted gap are not. */
+    long keptAfter() {
+        return wholeAfter > lostThrough ? wholeAfter : removedThrough;
     }
 
     ArchivePosition storedThrough(long version) {
@@ -64,7 +69,14 @@ record ArchivePosition(
     ArchivePosition withLossThrough(long version) {
         return version <= through
                 ? this
-                : new ArchivePosition(version, version, removedThrough, clockMillis, version, version, UNKNOWN);
+                : new ArchivePosition(
+                        version,
+                        version,
+                        removedThrough,
+                        clockMillis,
+                        version,
+                        Math.max(highestRemoved, version),
+                        UNKNOWN);
     }
 
     /** Removals whose deadlines are unknown are taken to reach up to the time at which that is first noticed. */

@@ -251,7 +251,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     ArchiveMessage.Orders ordersPage(long after, long last) {
         while (true) {
             ArchivePosition before = position;
-            long from = Math.max(after, before.wholeAfter());
+            long from = Math.max(after, before.keptAfter());
             List<ArchiveMessage.Aged> orders = new ArrayList<>();
             long end = Math.min(last, before.through());
             long[] through = {from};
@@ -266,13 +266,19 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 return row.version(i) < end && bytes[0] < PAGE_BYTES;
             });
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
+                long gapEnd = bytes[0] < PAGE_BYTES ? Math.min(end, before.lostThrough()) : 0;
                 return new ArchiveMessage.Orders(
-                        from, through[0], orders, before.highestRemoved(), before.removedDeadlineMicros());
+                        from,
+                        Math.max(through[0], gapEnd),
+                        orders,
+                        before.highestRemoved(),
+                        before.removedDeadlineMicros(),
+                        before.lostThrough());
             }
         }
     }
 
-    /** If the page starts beyond this store's end, the holdings must already count the orders in between. */
+    /** If the page starts beyond this store's end, or before a gap, the holdings must already count the orders that it leaves out. */
     void accept(ArchiveMessage.Orders page) {
         ArchiveBatch batch = newBatch();
         for (ArchiveMessage.Aged aged : page.orders()) {
@@ -284,6 +290,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         write(
                 batch,
                 position.skippedThrough(page.after(), page.highestRemoved(), page.removedDeadlineMicros())
+                        .withLossThrough(Math.min(page.through(), page.lostThrough()))
                         .storedThrough(page.through()));
     }
 

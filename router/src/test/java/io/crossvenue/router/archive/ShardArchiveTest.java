@@ -288,6 +288,39 @@ class ShardArchiveTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 2})
+    void theOrdersBeforeAnAcceptedGapOutliveEveryMachine(int afterTheGap) {
+        int gapEnd = MANY + 10;
+        List<Order> later = range(gapEnd + 1, gapEnd + afterTheGap);
+        addToAAndB(range(1, MANY));
+        List.of(a, b).forEach(node -> node.restored(gapEnd));
+        cluster.runFor(1);
+        a.run(Archive::acceptLoss);
+        cluster.runFor(2);
+        addToAAndB(later);
+        List<Holding> held = holdings(a, 5);
+
+        for (Archives.Node node : List.of(c, b, a)) {
+            node.restartEmpty();
+            node.restored(gapEnd + afterTheGap);
+            cluster.runFor(3);
+            node.restart();
+            node.restored(gapEnd + afterTheGap);
+            cluster.runFor(1);
+
+            assertThat(node.archive.gap(version(gapEnd + afterTheGap))).isNull();
+            assertThat(node.<List<Order>>read(orders -> orders.after(0, 10))).isEqualTo(range(1, 10));
+            assertThat(node.<Order>read(
+                            orders -> orders.byKey(range(1, 1).get(0).key())))
+                    .isNotNull();
+            assertThat(node.<List<Order>>read(orders -> orders.after(version(MANY), 10)))
+                    .isEqualTo(later);
+            assertThat(holdings(node, 5)).isEqualTo(held);
+        }
+        assertThat(a.archive.lostThrough()).isEqualTo(version(gapEnd));
+    }
+
     private void addToAAndB(List<Order> orders) {
         a.add(orders);
         b.add(orders);

@@ -29,8 +29,13 @@ public final class ArchiveCheck {
 
     /** The ledger ignores a loss that it already knows of. */
     public static void declareLoss(LeaderTerm term, Archive archive) {
-        if (archive.lostThrough() > 0) {
-            term.leader.propose(new Command.ArchiveLost(archive.lostThrough()));
+        if (archive.lostThrough() > 0 && term.leader.propose(new Command.ArchiveLost(archive.lostThrough()))) {
+            // The gap may have held the corrections of orders whose earlier versions are kept.
+            term.leader
+                    .ahead()
+                    .desk()
+                    .venues()
+                    .forEach(venue -> term.leader.propose(new Command.CorrectionsRead(venue.name(), 0)));
         }
     }
 }
