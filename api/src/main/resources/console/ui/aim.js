@@ -7,14 +7,18 @@ import { stopKeyboard } from "./keyboard.js";
 export const STILL_MS = 600;
 /** Everything that a press acts on. A field and its label are one. */
 const TARGETS = ":is(#app, dialog) :is([data-aim], a, button, summary, label, :is(input, select, textarea):not(label *))";
+/** The browser animates a scroll for about this long after the wheel or key that asked for it. */
+const SCROLLS_FOR_MS = 300;
 const MOVED = "The click did nothing, because its target had just moved";
 
-/** @typedef {{aim: string, frame: Element, scrolled: number, left: number, top: number, right: number, bottom: number}} Place */
+/** @typedef {{aim: string, frame: Element, left: number, top: number, right: number, bottom: number}} Place */
 
 /** @type {Map<string, Place>} */
 let places = new Map();
-/** @type {Map<Element, number>} how far each frame was scrolled at the last survey */
+/** @type {Map<Element, {offset: number, extent: number}>} each frame's scrolling at the last survey */
 let scrolls = new Map();
+let scrollAskedAt = -Infinity;
+let mayDragScrollbar = false;
 /** @type {{place: Place, kept: Place[], at: number}[]} places just taken or left, and what of them the same aim had before or has since */
 let changes = [];
 
@@ -25,6 +29,9 @@ export function startAim() {
   new MutationObserver(surveySoon).observe(document.body, anyChange);
   addEventListener("scroll", surveySoon, { capture: true });
   addEventListener("resize", surveySoon);
+  for (const kind of ["wheel", "touchmove", "keydown"]) {
+    addEventListener(kind, () => (scrollAskedAt = performance.now()), { capture: true, passive: true });
+  }
 
   let refused = false;
   /** @type {Element | null} what was pressed, if it acts only on the release */
@@ -39,12 +46,15 @@ export function startAim() {
     const target = /** @type {Element} */ (event.target).closest(TARGETS);
     pressed = target?.matches("[data-aim]") ? null : target;
     refused = justChanged(event.clientX, event.clientY);
+    mayDragScrollbar = !target;
     if (!refused) return;
     swallow(event);
     stopKeyboard(MOVED);
   };
   /** @param {MouseEvent} event */
   const onRelease = (event) => {
+    if (mayDragScrollbar) scrollAskedAt = performance.now();
+    mayDragScrollbar = false;
     const under = document.elementFromPoint(event.clientX, event.clientY);
     if (pressed && !pressed.contains(under) && justChanged(event.clientX, event.clientY)) stopKeyboard(MOVED);
   };
@@ -74,12 +84,16 @@ function survey() {
     if (!node.checkVisibility()) continue;
     const place = placeOf(node);
     const { aim, left, top, right, bottom } = place;
-    scrolls.set(place.frame, place.scrolled);
+    if (!scrolls.has(place.frame)) scrolls.set(place.frame, scrollingOf(place.frame));
     if (top < bottom) places.set([aim, left, top, right, bottom].join(), place);
   }
 
-  /** Scrolling is the person's own doing, so it changes nothing. @param {Place} place */
-  const wasScrolled = ({ frame }) => scrollsBefore.has(frame) && scrollsBefore.get(frame) !== scrolledBy(frame);
+  /** The person's own scrolling changes nothing. A list also scrolls by itself, as its rows come and go. @param {Place} place */
+  const wasScrolled = ({ frame }) => {
+    const [was, is] = [scrollsBefore.get(frame), scrolls.get(frame)];
+    const asked = mayDragScrollbar || now - scrollAskedAt < SCROLLS_FOR_MS;
+    return asked && was && is && was.offset !== is.offset && was.extent === is.extent;
+  };
   changes = changes.filter(({ at }) => now - at < STILL_MS);
   for (const [these, those] of [
     [before, places],
@@ -97,8 +111,12 @@ function placeOf(node) {
   const frame = node.closest(".body, .panel, dialog") ?? document.body;
   const [{ left, top, right, bottom }, view] = [node.getBoundingClientRect(), frame.getBoundingClientRect()];
   const inView = { top: Math.max(top, view.top), bottom: Math.min(bottom, view.bottom) };
-  return { aim: aimOf(node), frame, scrolled: scrolledBy(frame), left, right, ...inView };
+  return { aim: aimOf(node), frame, left, right, ...inView };
 }
 
-/** @param {Element | null} node @returns {number} */
-const scrolledBy = (node) => (node ? node.scrollTop + node.scrollLeft + scrolledBy(node.parentElement) : 0);
+/** Summed over it and all that it is in. @param {Element | null} node @returns {{offset: number, extent: number}} */
+function scrollingOf(node) {
+  if (!node) return { offset: 0, extent: 0 };
+  const { offset, extent } = scrollingOf(node.parentElement);
+  return { offset: offset + node.scrollTop + node.scrollLeft, extent: extent + node.scrollHeight - node.clientHeight };
+}

@@ -26,6 +26,7 @@ import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
 import org.openqa.selenium.chrome.ChromeOptions;
 import org.openqa.selenium.interactions.Actions;
+import org.openqa.selenium.interactions.WheelInput;
 import org.openqa.selenium.logging.LogEntry;
 import org.openqa.selenium.logging.LogType;
 
@@ -243,6 +244,12 @@ final class Browser implements AutoCloseable {
     /** Puts the pointer on it, and leaves it there. */
     void pointAt(String selector) {
         eventually(() -> new Actions(driver).moveToElement(onceStill(selector)).perform());
+    }
+
+    void wheel(String selector, int pixels) {
+        eventually(() -> new Actions(driver)
+                .scrollFromOrigin(WheelInput.ScrollOrigin.fromElement(onceStill(selector)), 0, pixels)
+                .perform());
     }
 
     /** Presses or releases the button, wherever the pointer is. */

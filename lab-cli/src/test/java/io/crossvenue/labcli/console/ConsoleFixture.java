@@ -54,9 +54,13 @@ abstract class ConsoleFixture {
 
     /** Enters a buy of 100 at 0.45 through the API, and returns its id. */
     String rest(String key, String contract) {
+        return rest(key, contract, "rest-" + contract);
+    }
+
+    String rest(String key, String contract, String clientOrderId) {
         Map<String, Object> order = Map.of(
                 "clientOrderId",
-                "rest-" + contract,
+                clientOrderId,
                 "contract",
                 contract,
                 "side",

@@ -9,7 +9,9 @@ import static org.openqa.selenium.Keys.HOME;
 import static org.openqa.selenium.Keys.TAB;
 
 import io.crossvenue.labcli.TestCluster;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -86,6 +88,24 @@ class MovedTargetTest extends ConsoleFixture {
         browser.press(DELETE);
         browser.sees("#detail-body", "Select an order");
         assertThat(savedOrders(0).findValuesAsText("status")).containsOnly("working");
+    }
+
+    @Test
+    void aListThatShrinksWhileScrolledToItsEndDoesNotHandItsClickToAnotherOrder() {
+        String key = CLUSTER.key(15);
+        List<String> ids = IntStream.range(0, 40)
+                .mapToObj(n -> rest(key, "C2", "long-" + n))
+                .toList();
+        openContract(0, key, "C2");
+        browser.click("#blotter-filter label:has([value=open])");
+        browser.sees(ORDER, "C2");
+        browser.wheel(ORDER, 5_000);
+        aimAt(row(ids.get(2)));
+
+        CLUSTER.call(0, "DELETE", "/v1/orders/" + ids.get(0), key, null);
+        browser.seesNo(row(ids.get(0)));
+
+        assertClickDoesNothing();
     }
 
     @Test
