@@ -3,10 +3,12 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,16 +21,33 @@ record ChangeRequest(
         SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date, long arrivedMicros) {
     /** More than two routers' readings of the cluster's clock differ by. */
     static final long CLOCKS_MICROS = 100_000;
+    /** A message that seems no older than this is not worth a round trip. */
+    private static final long LATE_MICROS = 50_000;
 
     Origin origin() {
         return message.origin();
     }
 
-    /** A message that seems old may instead come from a clock that has been set back, so its date runs up to its arrival. */
-    ChangeDate timed() {
-        return origin().replayed()
-                ? date
-                : new ChangeDate(date.earliestMicros(), arrivedMicros, date.source(), date.sequence());
+    /**
+     * Its date as it is stored. A message that seems old may instead come from a clock that has been set back, so its date
+     * runs up to its arrival, unless that clock shows otherwise. Ask as soon as it has come.
+     */
+    CompletableFuture<ChangeDate> timed() {
+        if (origin().replayed()) {
+            return CompletableFuture.completedFuture(date);
+        } else if (arrivedMicros - date.latestMicros() <= LATE_MICROS) {
+            return CompletableFuture.completedFuture(through(arrivedMicros));
+        }
+        AcceptorSession session = sessionContext.calls().tasks().session();
+        long sentMicros = origin().firstSentMicros() + session.traderClock().tickMicros();
+        return session.clockProbe()
+                .aheadMicros()
+                .thenApply(ahead -> through(ahead.isPresent() ? sentMicros + ahead.getAsLong() : arrivedMicros));
+    }
+
+    private ChangeDate through(long micros) {
+        long latestMicros = Math.max(date.latestMicros(), Math.min(micros, arrivedMicros));
+        return new ChangeDate(date.earliestMicros(), latestMicros, date.source(), date.sequence());
     }
 
     /** A ClOrdID that named no order can be given to one later, and a replay must not reach that order. */

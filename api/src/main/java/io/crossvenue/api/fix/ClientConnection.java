@@ -101,7 +101,7 @@ final class ClientConnection implements SessionApplication {
 
     private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
         Checkpoints resumed = new Checkpoints(tasks, room.saver, was, id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, room.leftCancels);
+        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, room);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);

@@ -12,8 +12,12 @@ import java.util.function.Supplier;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
 record OrderFinder(Front front, Trader trader) {
-    /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
-    CompletableFuture<Order> find(OrderRef ref) {
+    /** The order that has this name, or else the one that a cancel or a refused replacement with this ClOrdID was for. */
+    CompletableFuture<Order> trace(OrderRef ref) {
+        return orElse(find(ref), () -> findByRefusedName(ref));
+    }
+
+    private CompletableFuture<Order> find(OrderRef ref) {
         CompletableFuture<Order> named = front.order(trader, ref);
         return ref instanceof OrderRef.ByKey byKey
                 ? orElse(
@@ -25,6 +29,12 @@ record OrderFinder(Front front, Trader trader) {
                 : named;
     }
 
+    private CompletableFuture<Order> findByRefusedName(OrderRef ref) {
+        return ref instanceof OrderRef.ByKey byKey
+                ? front.orderOfRefusedName(byKey.key()).thenCompose(this::find)
+                : CompletableFuture.failedFuture(unknown());
+    }
+
     /**
      * The order that a request means. A trader takes "unknown order" as final, so this fails with {@code NOT_FOUND} only
      * once nothing that was sent before the request, and is still held up somewhere, can take that name.
@@ -34,7 +44,8 @@ record OrderFinder(Front front, Trader trader) {
         if (!subject.root().equals(subject.named())) {
             found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));
         }
-        return orElse(found, () -> keepOut(subject.named(), origin));
+        found = orElse(found, () -> keepOut(subject.named(), origin));
+        return subject.traced() ? found : orElse(found, () -> findByRefusedName(subject.root()));
     }
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */

@@ -44,7 +44,7 @@ final class OrderNames {
         if (earlier != null) {
             return earlier.thenApply(subject -> subject.namedAs(ref));
         }
-        return finder.find(ref)
+        return finder.trace(ref)
                 .handle((order, failure) -> failure == null
                         ? new Subject(ref, new OrderRef.ByKey(order.key()), true)
                         : new Subject(ref, ref, !ClusterRequests.passing(ClusterRequests.refusalIn(failure))));

@@ -26,10 +26,17 @@ final class Replacement {
     private final SessionContext sessionContext;
     private final Origin origin;
     private final Subject subject;
+    private final ChangeDate date;
     private final Runnable done;
     private boolean inDoubt;
 
-    Replacement(ChangeRequest request, ApplicationRequest.Replace message, Subject subject, Runnable done) {
+    Replacement(
+            ChangeRequest request,
+            ApplicationRequest.Replace message,
+            ChangeDate date,
+            Subject subject,
+            Runnable done) {
+        this.date = date;
         this.request = request;
         this.message = message;
         this.subject = subject;
@@ -104,7 +111,6 @@ final class Replacement {
 
     /** Clocks need not decide if it names the order's last amendment, or if it has surely not been held up. */
     private ChangeDate dateAfter(Order order) {
-        ChangeDate date = request.timed();
         boolean prompt = sessionContext.front().clockMicros() - date.earliestMicros() < ChangeRequest.CLOCKS_MICROS;
         return prompt || message.target().clOrdId().equals(ResentReplacements.lastIdOf(order))
                 ? date.noEarlierThan(order.amendedAt().latestMicros())
@@ -134,8 +140,7 @@ final class Replacement {
     }
 
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
-        Runnable tell = () -> request.refuse(
-                reported, refusal, done, () -> sessionContext.calls().retry(this::start));
+        Runnable tell = () -> tell(reported, refusal);
         if (!inDoubt) {
             tell.run();
             return;
@@ -157,6 +162,20 @@ final class Replacement {
                             }
                         },
                         (keptOut, doubted) -> tell.run());
+    }
+
+    /** The engine may name the order by this ClOrdID in its next session, so the refusal waits until that can be traced. */
+    private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
+        Runnable again = () -> sessionContext.calls().retry(this::start);
+        Runnable tell = () -> request.refuse(reported, refusal, done, again);
+        if (reported == null && !ClusterRequests.passing(refusal)) {
+            tell.run();
+        } else {
+            OrderRef order = reported == null
+                    ? subject.root()
+                    : new OrderRef.ByKey(reported.order().key());
+            sessionContext.saveRefusedName(message, order, tell, again);
+        }
     }
 
     private boolean isSavedIn(Order order) {

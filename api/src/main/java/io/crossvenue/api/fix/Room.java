@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Room {
     final ApiThread apiThread;
     final SessionSaver saver;
+    final RefusedNameSaver refusedNames;
     final LeftCancels leftCancels;
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
@@ -24,6 +25,7 @@ final class Room {
         this.host = host;
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
+        refusedNames = new RefusedNameSaver(apiThread.front());
         leftCancels = new LeftCancels(host, apiThread.loop());
     }
 

@@ -3,8 +3,12 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
 
@@ -23,9 +27,23 @@ record SessionContext(
         ReportedOrders reportedOrders,
         Reporter reporter,
         Checkpoints checkpoints,
-        ResentReplacements resent) {
+        ResentReplacements resent,
+        RefusedNameSaver refusedNames) {
     OrderFinder finder() {
         return new OrderFinder(front, trader);
+    }
+
+    OrderKey ownKey(ApplicationRequest.Change request) {
+        return new OrderKey(
+                trader.name(), request.target().symbol(), request.origin().id());
+    }
+
+    /** Lets every session of the trader name the order by this request's ClOrdID. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void saveRefusedName(ApplicationRequest.Change request, OrderRef order, Runnable saved, Runnable unsaved) {
+        refusedNames
+                .save(new RefusedNames.Name(ownKey(request), order))
+                .thenAccept(done -> calls.tasks().run(done ? saved : unsaved));
     }
 
     /** A tombstone keeps out all that bears its time, so "unknown order" waits until the trader's next message cannot. */

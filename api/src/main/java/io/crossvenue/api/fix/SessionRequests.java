@@ -52,9 +52,15 @@ final class SessionRequests {
         cancels.forEach(cancel -> leftCancels.carryOut(sessionContext.finder(), cancel, callsEnded));
     }
 
-    /** A replacement is refused unread. A cancel right behind it is still taken, and may name it. */
-    void passOver(ApplicationRequest.Replace replace) {
-        names.give(ownKey(replace), trace(replace.target())).run();
+    /**
+     * A replacement is refused unread. A cancel right behind it is still taken, and may name it. One of the tasks runs, once
+     * it is known whether a later session may do so too.
+     */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void passOver(ApplicationRequest.Replace replace, Runnable saved, Runnable unsaved) {
+        CompletableFuture<Subject> about = trace(replace.target());
+        names.give(sessionContext.ownKey(replace), about).run();
+        about.thenAccept(subject -> sessionContext.saveRefusedName(replace, subject.root(), saved, unsaved));
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */
@@ -65,18 +71,7 @@ final class SessionRequests {
         } else if (request instanceof ApplicationRequest.Cancel cancel) {
             startCancel(cancel);
         } else if (request instanceof ApplicationRequest.Replace replace) {
-            OrderKey own =
-                    new OrderTarget(replace.target().symbol(), replace.origin().id(), null).key(trader);
-            ChangeRequest change = received(replace);
-            CompletableFuture<Subject> about = trace(replace.target());
-            requests.take(
-                    own.contract(),
-                    about,
-                    refsOf(own),
-                    noted(
-                            request,
-                            names.give(own, about),
-                            (subject, done) -> new Replacement(change, replace, subject, done).start()));
+            startReplacement(replace);
         } else if (request instanceof ApplicationRequest.Status status) {
             requests.takeQuestion(
                     status.target().symbol(),
@@ -110,12 +105,31 @@ final class SessionRequests {
         requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, done) -> entry.start(done)));
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void startReplacement(ApplicationRequest.Replace replace) {
+        OrderKey own = new OrderTarget(
+                        replace.target().symbol(), replace.origin().id(), null)
+                .key(sessionContext.trader().name());
+        ChangeRequest change = received(replace);
+        CompletableFuture<Subject> about = trace(replace.target());
+        CompletableFuture<ChangeDate> timed = change.timed();
+        requests.take(
+                own.contract(),
+                about,
+                refsOf(own),
+                noted(
+                        replace,
+                        names.give(own, about),
+                        (subject, done) -> timed.thenAccept(
+                                date -> tasks.run(new Replacement(change, replace, date, subject, done)::start))));
+    }
+
     private void startCancel(ApplicationRequest.Cancel cancel) {
         ChangeRequest change = received(cancel);
         CompletableFuture<Subject> about = trace(cancel.target());
         LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about, change::meantAnother);
         cancels.add(unanswered);
-        OrderKey own = ownKey(cancel);
+        OrderKey own = sessionContext.ownKey(cancel);
         Runnable named = names.give(own, about);
         Runnable answered = () -> {
             named.run();
@@ -151,13 +165,6 @@ final class SessionRequests {
         String trader = sessionContext.trader().name();
         target.key(trader); // Refuses an impossible ClOrdID, even beside an OrderID.
         return names.trace(target.ref(trader));
-    }
-
-    private OrderKey ownKey(ApplicationRequest.Change request) {
-        return new OrderKey(
-                sessionContext.trader().name(),
-                request.target().symbol(),
-                request.origin().id());
     }
 
     private static List<OrderRef> refsOf(OrderKey key) {

@@ -49,9 +49,9 @@ final class TradingSession implements Front.StreamListener {
             Checkpoints checkpoints,
             Cursor claimed,
             long connection,
-            LeftCancels leftCancels) {
+            Room room) {
 
-        this.leftCancels = leftCancels;
+        leftCancels = room.leftCancels;
         this.tasks = tasks;
         this.claimed = claimed;
 
@@ -71,7 +71,8 @@ final class TradingSession implements Front.StreamListener {
                 reportedOrders,
                 reporter,
                 checkpoints,
-                new ResentReplacements(tasks.session().traderClock(), front.clockMicros()));
+                new ResentReplacements(tasks.session().traderClock(), front.clockMicros()),
+                room.refusedNames);
         requests = new SessionRequests(tasks, sessionContext, connection);
         subscription = front.stream(trader.name(), from, this);
     }
@@ -166,23 +167,25 @@ final class TradingSession implements Front.StreamListener {
 
     private void refuseAsTooMany(ApplicationRequest request) {
         Origin origin = request.origin();
-        if (request instanceof ApplicationRequest.Replace replace) {
-            requests.passOver(replace);
-        }
-        sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         String why = requests.unfinished() + " requests of this session await an answer";
-        Runnable answered = sessionContext.checkpoints().began(origin.sequence());
-        sessionContext
-                .checkpoints()
-                .refuse(
-                        origin.sequence(),
-                        () -> {
-                            sessionContext
-                                    .answers()
-                                    .rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
-                            answered.run();
-                        },
-                        () -> tasks.session().end(why + "; connect to another router"));
+        Checkpoints checkpoints = sessionContext.checkpoints();
+        Runnable tell = () ->
+                sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
+        Runnable leave = () -> tasks.session().end(why + "; connect to another router");
+        Runnable answered = checkpoints.began(origin.sequence());
+        Runnable refuse = () -> checkpoints.refuse(
+                origin.sequence(),
+                () -> {
+                    tell.run();
+                    answered.run();
+                },
+                leave);
+        sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
+        if (request instanceof ApplicationRequest.Replace replace) {
+            requests.passOver(replace, refuse, leave);
+        } else {
+            refuse.run();
+        }
     }
 
     private void refuse(ApplicationRequest request, Refusal refusal) {

@@ -164,8 +164,9 @@ class ChangeTest {
     void aRefusedCancelLeavesTheOrderLookingAlive() {
         bench.failNext(1, UNAVAILABLE, false);
         alice.send("F", CANCEL);
+        alice.send("H", "11=a|55=RAIN|54=1");
 
-        assertThat(alice.heard(35, 39, 58)).containsExactly("35=9 39=0 58=the shard has no leader");
+        assertThat(alice.heard(35, 39, 380, 58)).containsExactly("35=j 380=4 58=the shard has no leader", "35=8 39=0");
     }
 
     @Test

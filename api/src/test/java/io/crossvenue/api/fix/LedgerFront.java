@@ -36,6 +36,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.LastWord;
@@ -49,6 +50,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -394,6 +396,17 @@ final class LedgerFront implements Front {
             apply(new Command.SaveSessions(sessions));
             return ledger.displaced(sessions);
         });
+    }
+
+    @Override
+    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
+        return sessionCall(() -> apply(new Command.SaveRefusedNames(names)));
+    }
+
+    @Override
+    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
+        return sessionCall(() -> Optional.ofNullable(ledger.refusedNames().orderOf(key)))
+                .thenApply(order -> order.orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "unknown order")));
     }
 
     @Override

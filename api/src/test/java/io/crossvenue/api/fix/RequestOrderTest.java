@@ -5,8 +5,8 @@ import static io.crossvenue.core.Refusal.Kind.OUTCOME_UNKNOWN;
 import static io.crossvenue.core.Refusal.Kind.TOO_FAST;
 import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -23,8 +23,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** One order's requests take effect in the order sent, a "no" is final, and a cancel needs no connection. */
 class RequestOrderTest {
@@ -101,15 +99,18 @@ class RequestOrderTest {
         assertThat(size()).isEqualTo(50);
     }
 
-    @Test
-    void aReplacementFromAClockThatWasSetBackIsNotUndoneByAnOlderOne() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplacementFromAClockThatWasSetBackIsNotUndoneByAnOlderOne(boolean answersTestRequests) {
         enterAndReplace();
         bench.pass(5);
         RawTrader other = bench.logOn("alice");
         String held = RawTrader.frame(other.body("G", replace("g1", "41=a", 500)));
         bench.pass(1);
         alice.clockOffsetSec = -2;
+        alice.answersTestRequests = answersTestRequests;
         alice.send("G", replace("g2", "41=g0", 50));
+        bench.pass(answersTestRequests ? 0 : 1);
         other.write(held);
 
         assertThat(other.heard(35, 11)).endsWith("35=9 11=g1");
@@ -392,28 +393,65 @@ class RequestOrderTest {
         assertThat(alice.heard(35, 11)).endsWith(untouched ? "35=9 11=x" : "35=8 11=x");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "Only its own session remembers the ClOrdID of a refused request",
-            withExceptions = MultipleFailuresError.class)
-    void aCancelInALaterSessionMayNameItsOrderByARefusedReplacement() {
+    @ParameterizedTest
+    @CsvSource({"TOO_FAST, 41=g0", "TOO_FAST, 37=K001|41=other", "UNAVAILABLE, 41=a"})
+    void aCancelInALaterSessionMayNameItsOrderByARefusedReplacement(Refusal.Kind why, String names) {
         enterAndReplace();
-        bench.failNext(1, TOO_FAST, false);
-        alice.send("G", replace("g1", "41=g0", 500));
-        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1");
+        bench.failNext(1, why, false);
+        alice.send("G", replace("g1", names, 500));
+        assertThat(alice.heard(35)).containsExactly(why == UNAVAILABLE ? "35=j" : "35=9");
         alice = bench.logOn("alice", alice.cursor);
         alice.take();
 
+        alice.send("H", "11=g1|55=RAIN|54=1");
         alice.send("F", "11=x|41=g1|55=RAIN|54=1");
 
-        List<String> heard = alice.heard(35, 11, 39);
-        assertSoftly(promise -> promise.assertThat(heard).containsExactly("35=8 11=x 39=4"));
+        assertThat(alice.heard(35, 37, 39)).containsExactly("35=8 37=K001 39=0", "35=8 37=K001 39=4");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Every refusal about a known order is an OrderCancelReject",
-            withExceptions = MultipleFailuresError.class)
+    void soMayOneBehindAChainOfRefusalsThatNoLeaderCouldTrace() {
+        enterAndReplace();
+        for (int n = 1; n <= 3; n++) {
+            alice = bench.logOn("alice", alice.cursor);
+            cluster.down = true;
+            alice.send("G", replace("g" + n, "41=g" + (n - 1), 500));
+            assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
+            cluster.down = false;
+        }
+        bench.logOn("alice").send("F", "11=x|41=g3|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void anOrderIsNotCalledUnknownWhileRefusedNamesCannotBeRead() {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice = bench.logOn("alice", alice.cursor);
+        alice.take();
+        cluster.sessionsDown = true;
+
+        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
+    }
+
+    @Test
+    void aReplacementIsNotRefusedUntilItsNameIsSaved() {
+        enterAndReplace();
+        cluster.sessionsDown = true;
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        bench.pass(1);
+        assertThat(alice.take()).isEmpty();
+
+        cluster.sessionsDown = false;
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1");
+    }
+
+    @Test
     void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
         enterAndReplace();
         cluster.down = true;
@@ -421,28 +459,27 @@ class RequestOrderTest {
         alice.send("F", "11=x|41=a|55=RAIN|54=1");
         bench.pass(5);
 
-        List<String> heard = alice.heard(35, 380);
-        assertSoftly(promise -> promise.assertThat(heard).containsExactly("35=j 380=4"));
+        assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A held replacement's date runs up to its arrival",
-            withExceptions = MultipleFailuresError.class)
-    void theLaterOfTwoHeldReplacementsFromDifferentSessionsStands() {
+    @ParameterizedTest
+    @CsvSource({"100, 300", "300, 100", "100, 100", "0, 2000", "2000, 2001"})
+    void theLaterOfTwoHeldReplacementsFromDifferentSessionsStands(long firstComesMillis, long lastComesMillis) {
         enterAndReplace();
         RawTrader other = bench.logOn("alice");
         bench.pass(1);
         String first = RawTrader.frame(alice.body("G", replace("g1", "41=a", 500)));
         bench.world.runFor(Duration.ofMillis(300));
         String last = RawTrader.frame(other.body("G", replace("g2", "41=a", 50)));
-        bench.world.runFor(Duration.ofMillis(100));
-        alice.write(first);
-        bench.world.runFor(Duration.ofMillis(200));
-        other.write(last);
-        bench.settle();
 
-        assertSoftly(promise -> promise.assertThat(size()).isEqualTo(50));
+        for (long millis = 0; millis <= Math.max(firstComesMillis, lastComesMillis); millis++) {
+            alice.write(millis == firstComesMillis ? first : "");
+            other.write(millis == lastComesMillis ? last : "");
+            bench.world.runFor(Duration.ofMillis(1));
+        }
+
+        assertThat(other.heard(11, 150)).endsWith("11=g2 150=5");
+        assertThat(size()).isEqualTo(50);
     }
 
     private void enterAndReplace() {

@@ -32,6 +32,7 @@ import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -229,6 +230,16 @@ final class ScriptedFront implements Front {
 
     @Override
     public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
         throw new UnsupportedOperationException();
     }
 

@@ -20,6 +20,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -187,6 +188,9 @@ public sealed interface Command {
 
     /** How far some FIX sessions have come. */
     record SaveSessions(List<FixSession> sessions) implements Command {}
+
+    /** These FIX replacements are being refused. */
+    record SaveRefusedNames(List<RefusedNames.Name> names) implements Command {}
 
     /** Orders' numbers and versions go on from above this one. */
     record SkipTo(long count) implements Command {}

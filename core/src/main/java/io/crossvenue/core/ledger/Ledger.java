@@ -29,6 +29,7 @@ import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
+import io.crossvenue.core.session.RefusedNames;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class Ledger {
     private final OrderTable orders;
     private final HistoryIntegrity history;
     private final FixSessions sessions;
+    private final RefusedNames refusedNames;
     private final Tombstones tombstones;
     private final Map<String, Note> quarantines = new LinkedHashMap<>();
     private final Map<String, LastMarket> markets = new LinkedHashMap<>();
@@ -103,6 +105,7 @@ public final class Ledger {
                         null,
                         LedgerRules.UP_TO_0_3,
                         List.of(),
+                        List.of(),
                         List.of()),
                 listener);
     }
@@ -123,6 +126,7 @@ public final class Ledger {
         revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
+        refusedNames = new RefusedNames(state.refusedNames());
         tombstones = new Tombstones(state.tombstones());
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
@@ -170,7 +174,8 @@ public final class Ledger {
                 kills(),
                 rules,
                 desk().stops(),
-                List.copyOf(markets.values()));
+                List.copyOf(markets.values()),
+                refusedNames.all());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -188,6 +193,10 @@ public final class Ledger {
 
     public FixSession session(FixSession.Id id) {
         return sessions.get(id);
+    }
+
+    public RefusedNames refusedNames() {
+        return refusedNames;
     }
 
     /** The connections among these that no longer hold their sessions. */
@@ -364,6 +373,9 @@ public final class Ledger {
             return sessions.open(open.id(), open.connection(), open.reset(), rules.atLeast(LedgerRules.FROM_0_4));
         } else if (command instanceof Command.SaveSessions save) {
             return sessions.save(save.sessions());
+        } else if (command instanceof Command.SaveRefusedNames save) {
+            save.names().forEach(refusedNames::add);
+            return true;
         } else if (command instanceof Command.OfHistory step) {
             return HistoryCommands.apply(history, orders, step, atMicros);
         } else if (command instanceof Command.SliceKills slice) {

@@ -9,6 +9,7 @@ import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,10 @@ public record LedgerState(
         @Nullable KillSweeps kills,
         LedgerRules rules,
         List<DeskStop> stops,
-        List<LastMarket> markets) {
+        List<LastMarket> markets,
+        List<RefusedNames.Name> refusedNames) {
     public LedgerState {
+        refusedNames = Objects.requireNonNullElse(refusedNames, List.of());
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
         stops = Objects.requireNonNullElse(stops, List.of());
         markets = Objects.requireNonNullElse(markets, List.of());
@@ -66,6 +69,7 @@ public record LedgerState(
                 kills,
                 rules,
                 stops,
-                markets);
+                markets,
+                refusedNames);
     }
 }

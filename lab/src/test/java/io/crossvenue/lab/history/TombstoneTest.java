@@ -14,6 +14,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +43,25 @@ class TombstoneTest {
         Terms later = sentNow();
         assertThat(routers.ask(front -> front.submit(key("a"), later)).changed())
                 .isTrue();
+    }
+
+    @Test
+    void soDoesTheNameOfARefusedReplacement() {
+        OrderRef order = new OrderRef.ByKey(key("a"));
+        routers.ask(front -> front.saveRefusedNames(List.of(new RefusedNames.Name(key("refused"), order))));
+        for (int i = 0; i < 30; i++) {
+            routers.trade("fills the log " + i, 1);
+        }
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.start();
+        }
+        routers.awaitReady();
+
+        OrderRef found = routers.result(routers.follower().send(front -> front.orderOfRefusedName(key("refused"))));
+        assertThat(found).isEqualTo(order);
+        assertThat(routers.refusal(routers.follower().send(front -> front.orderOfRefusedName(key("other")))))
+                .isEqualTo(Kind.NOT_FOUND);
     }
 
     @Test

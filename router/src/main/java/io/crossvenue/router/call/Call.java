@@ -12,6 +12,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ public sealed interface Call {
                 || this instanceof Waive
                 || this instanceof OpenSession
                 || this instanceof SaveSessions
+                || this instanceof SaveRefusedNames
                 || this instanceof Revise
                 || this instanceof TakeStop
                 || this instanceof StageDesk
@@ -108,6 +110,12 @@ public sealed interface Call {
 
     /** For shard 0 alone. Answered with {@link Notice.Saved}. */
     record SaveSessions(List<FixSession> sessions) implements Call {}
+
+    /** For shard 0 alone. Answered with {@link Notice.Saved}. */
+    record SaveRefusedNames(List<RefusedNames.Name> names) implements Call {}
+
+    /** For shard 0 alone. Answered with {@link Notice.NameIs}, or refused as not found. */
+    record ShowRefusedName(OrderKey key) implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
     record Revise(long token, DeskChange change) implements Call {}

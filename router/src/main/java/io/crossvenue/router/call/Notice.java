@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -62,6 +63,9 @@ public sealed interface Notice {
      * @param more the front must follow again from {@code through}, and hears nothing until it does
      */
     record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
+
+    /** The order that a refused FIX replacement was for. */
+    record NameIs(long id, OrderRef order) implements Notice {}
 
     /** A FIX session as its last connection left it. */
     record SessionWas(long id, FixSession session) implements Notice {}

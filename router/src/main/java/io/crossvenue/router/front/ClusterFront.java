@@ -18,6 +18,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -237,6 +238,16 @@ public final class ClusterFront implements Front {
         return map(
                 call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
                 Notice.SessionsSaved::displaced);
+    }
+
+    @Override
+    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
+        return call(0, "", new Call.SaveRefusedNames(names), Notice.Saved.class);
+    }
+
+    @Override
+    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
+        return map(call(0, "", new Call.ShowRefusedName(key), Notice.NameIs.class), Notice.NameIs::order);
     }
 
     @Override

@@ -15,6 +15,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
@@ -127,6 +128,11 @@ public interface Front {
 
     /** Gives the connections whose sessions were not saved, because later Logons have taken them over. */
     CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions);
+
+    CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names);
+
+    /** The order that a refused FIX replacement was for, or else {@code NOT_FOUND}. */
+    CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key);
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 

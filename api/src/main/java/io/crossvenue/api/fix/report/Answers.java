@@ -116,10 +116,11 @@ public final class Answers {
 
     /**
      * Refuses a cancel or a replacement. An OrderCancelReject must state the order's status, so without the order's
-     * {@link ReportedOrder} it is sent only if there is no such order.
+     * {@link ReportedOrder} it is sent only if there is no such order. The lack of a leader gets reason 4, which tells
+     * the trader to try another router.
      */
     public void rejectChange(ApplicationRequest.Change request, @Nullable ReportedOrder reported, Refusal refusal) {
-        if (reported != null) {
+        if (reported != null && refusal.kind() != Refusal.Kind.UNAVAILABLE) {
             rejectChange(request, reported, reported.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID) {
             sink.send(

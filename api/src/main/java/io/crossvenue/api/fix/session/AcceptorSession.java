@@ -28,6 +28,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final SessionClock clock;
     private final SessionApplication application;
     private final ResendRequests resendRequests;
+    private final ClockProbe clockProbe;
     private final TraderClock traderClock = new TraderClock();
     private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
@@ -54,6 +55,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         this.loop = loop;
         this.clock = clock;
         resendRequests = new ResendRequests(loop, this, () -> inbound);
+        clockProbe = new ClockProbe(loop, this, clock);
         this.application = application;
     }
 
@@ -92,6 +94,10 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     public TraderClock traderClock() {
         return traderClock;
+    }
+
+    public ClockProbe clockProbe() {
+        return clockProbe;
     }
 
     public long nextSequence() {
@@ -335,6 +341,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             Header.checkForm(message);
             switch (message.type()) {
                 case "0" -> {
+                    clockProbe.heard(message);
                     if (resender.showsRead(message)) {
                         application.read();
                     }

@@ -10,6 +10,7 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
@@ -172,6 +173,18 @@ final class LeaderService {
         } else if (call instanceof Call.SaveSessions save) {
             term.leader.propose(new Command.SaveSessions(save.sessions()));
             tell(caller, new Notice.SessionsSaved(id, term.leader.ahead().displaced(save.sessions())));
+        } else if (call instanceof Call.SaveRefusedNames save) {
+            term.leader.propose(new Command.SaveRefusedNames(save.names()));
+            tell(caller, new Notice.Saved(id));
+        } else if (call instanceof Call.ShowRefusedName show) {
+            confirmations.whenConfirmed(() -> {
+                OrderRef order = term.leader.ahead().refusedNames().orderOf(show.key());
+                tell(
+                        caller,
+                        order == null
+                                ? new Notice.Refused(id, Kind.NOT_FOUND, "unknown order")
+                                : new Notice.NameIs(id, order));
+            });
         } else if (call instanceof Call.ShowQuote show) {
             orders.quote(caller, show);
         } else if (call instanceof Call.ShowHealth) {

@@ -52,6 +52,7 @@ class OrderListsTest implements OrderLists.Stored {
                 null,
                 LedgerRules.CURRENT,
                 List.of(),
+                List.of(),
                 List.of());
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this);

@@ -1,0 +1,17 @@
+# A cancel that named a refused replacement was "unknown" in a later session
+
+**Found by** a model-run developer, as what was left of [B6](bug-b6-unknown-order-trades.md).
+
+**How it showed.** A replacement was refused, the engine logged on again, and it cancelled the order by that replacement's ClOrdID. It got OrdStatus 8, and the order lived on.
+
+**Cause.** Only the session's memory knew refused ClOrdIDs.
+
+**Fix.** A replacement's refusal waits until shard 0 has saved its ClOrdID and its order (`RefusedNames`). A name that no order has is looked up there before it is called unknown.
+The order's own shard would have been the nearer place, but most refusals are for its rate or its lack of a leader. The session's checkpoint is saved whole each time, and serves only one SenderCompID.
+
+**Costs.** A commit on shard 0 before each such refusal; one API thread's refusals share it. While shard 0 has no leader, a replacement that would be refused is tried again and gets no answer, as was already so
+for an engine that keeps its numbers, and a ClOrdID that the session has never seen gets reason 4 and not "unknown". Only a trader's last 1,000 names are kept, and 20,000 in all.
+
+A refused cancel's ClOrdID is still a name only in its own session. Its refusal must be told even by a router that can save nothing, since it sends the engine elsewhere.
+
+**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the three after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.

@@ -1,0 +1,15 @@
+# Of two held replacements, the later was refused
+
+**Found by** a model-run reader of the fix for [a clock that was set back](bug-engines-clock-set-back.md).
+
+**How it showed.** Two sessions replaced one order 300 ms apart, and both messages were held up. The earlier was saved, and the later was refused as overtaken.
+
+**Cause.** That fix stored every replacement's date as running up to its arrival. From its own bytes, a message that was held up cannot be told from a prompt one whose clock was set back.
+
+**Fix.** The session asks. A replacement that seems over 50 ms old waits for the answer to a TestRequest (`ClockProbe`). If that answer's SendingTime is current, the replacement was held up, and keeps its narrow date.
+If it seems as old, or none comes in 500 ms, the date runs up to the arrival as before. Going back to the narrow date for all would have brought the silent undo back.
+
+**Cost.** One round trip to the engine for each late replacement; those that come together share it. For the 2 minutes after a clock is set back, that is every replacement.
+If the engine does not answer, or its link is still slow, the later of two can still be refused, and is told so.
+
+**Tests.** `RequestOrderTest.theLaterOfTwoHeldReplacementsFromDifferentSessionsStands`, and `aReplacementFromAClockThatWasSetBackIsNotUndoneByAnOlderOne` with and without an answer.
