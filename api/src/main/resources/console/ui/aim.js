@@ -5,8 +5,9 @@ import { oncePerFrame } from "./dom.js";
 import { stopKeyboard } from "./keyboard.js";
 
 export const STILL_MS = 600;
-/** Everything that a press acts on. A field and its label are one. */
-const TARGETS = ":is(#app, dialog) :is([data-aim], a, button, summary, label, :is(input, select, textarea):not(label *))";
+/** Everything that a press acts on, and the banners, which can cover it. A field and its label are one. */
+const TARGETS =
+  ":is(#app, dialog) :is([data-aim], a, button, summary, label, :is(input, select, textarea):not(label *)), #banners";
 /** The browser animates a scroll for about this long after the wheel or key that asked for it. */
 const SCROLLS_FOR_MS = 300;
 const MOVED = "The click did nothing, because its target had just moved";

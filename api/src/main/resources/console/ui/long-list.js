@@ -24,6 +24,8 @@ export class LongList {
   /** @type {Map<string, {item: T, row: HTMLElement}>} */
   #rows = new Map();
   #selected = "";
+  /** The last selected row that left the list by itself. No key can step from it. */
+  #left = "";
   #viewport;
   #body;
   #options;
@@ -49,6 +51,8 @@ export class LongList {
   /** @param {T[]} items a new array each time */
   show(items) {
     this.#earlier = this.#asked ? [] : [...this.#recent(), { items: this.#items, until: performance.now() }];
+    if (this.#asked) this.#left = "";
+    else if (this.#indexOf(this.#selected) >= 0) this.#left = this.#indexOf(this.#selected, items) < 0 ? this.#selected : "";
     this.#asked = false;
     this.#items = items;
     this.#draw();
@@ -69,6 +73,8 @@ export class LongList {
   /** Whether the key took the selection where it was aimed. One that is held down may run into the end. @param {KeyboardEvent} event */
   move({ key, repeat }) {
     if (this.#items.length === 0 || this.#options.settled?.() === false) return false;
+    const steps = key !== "Home" && key !== "End";
+    if (steps && this.#left && this.#left === this.#selected && this.#indexOf(this.#left) < 0) return false;
     const index = this.#destination(this.#items, key);
     const picked = this.#options.key(this.#items[index]);
     if (picked === this.#selected && key.startsWith("Arrow") && !repeat) return false;

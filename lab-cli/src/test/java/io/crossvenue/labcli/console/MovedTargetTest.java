@@ -141,6 +141,23 @@ class MovedTargetTest extends ConsoleFixture {
     }
 
     @Test
+    void aBannerThatCoversAControlDoesNotSwallowItsClickSilently() {
+        openContract(0, CLUSTER.key(13), "C5");
+        browser.resize(960, 500);
+        try {
+            browser.run("document.querySelector('#ticket-options summary').scrollIntoView()");
+            aimAt("#ticket-options summary");
+
+            turn("venue", "birch", true);
+            browser.sees("#kill-banner", "birch");
+
+            assertClickDoesNothing();
+        } finally {
+            browser.resize(1600, 1000);
+        }
+    }
+
+    @Test
     void aButtonDoesNotTakeAClickThatWasAimedAtNothing() {
         openContract(0, CLUSTER.key(5), "C6");
         browser.press("b5000", TAB, "0.55");
@@ -255,6 +272,24 @@ class MovedTargetTest extends ConsoleFixture {
         browser.sees("#detail-name", second);
         assertPicksNothing(ARROW_DOWN);
         assertThat(savedOrders(10).findValuesAsText("status")).containsOnlyOnce("cancelled");
+    }
+
+    @Test
+    void anArrowFromARowThatHasLeftTheListPicksNoOther() {
+        String key = CLUSTER.key(14);
+        rest(key, "C14");
+        String ending = rest(key, "C15");
+        rest(key, "C16");
+        openContract(0, key, "C14");
+        browser.click("#blotter-filter label:has([value=open])");
+        browser.click(row(ending));
+        browser.press(DELETE);
+        browser.seesNo(row(ending));
+        browser.run("const later = performance.now() + 5000; performance.now = () => later;");
+
+        assertPicksNothing(ARROW_DOWN);
+
+        assertThat(savedOrders(14).findValuesAsText("status")).containsOnlyOnce("cancelled");
     }
 
     private static String row(String orderId) {
