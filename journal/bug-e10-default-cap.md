@@ -7,6 +7,6 @@
 **Fix.** There is no cap unless an operator sets one, and spent children are trimmed by their count. After 20 misses in a row an order pauses between takers, for up to a second. Rejects spend no order's cap.
 
 **Cost.** A cluster from an earlier release has the 500 in its desk, where it cannot be told from an operator's. The changelog gives the step that lifts it.
-An order still pauses at 5,000 children that have each filled something, since those cannot be trimmed.
+An order still paused at 5,000 children that had each filled something: see `bug-f12-cap-on-fills.md`.
 
 **Test.** `LongLifeTest`.

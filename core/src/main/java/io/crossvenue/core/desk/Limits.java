@@ -16,7 +16,7 @@ public record Limits(
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
     public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
-    /** The most that an order can hold, and the highest cap: it bounds an order's size in memory and on the wire. */
+    /** The highest cap, and what an order with none is given at first. */
     public static final int CHILDREN_MAX = 5_000;
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */

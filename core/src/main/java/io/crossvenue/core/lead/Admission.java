@@ -3,7 +3,6 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
 import io.crossvenue.core.ledger.RiskCheck;
@@ -30,9 +29,6 @@ final class Admission {
 
     /** Past this many orders waiting for a venue, a lack of messages is no passing thing. */
     static final int WAITING_ORDERS_MAX = 200;
-
-    /** An amendment is refused unless the order has room for this many more children, so that it can be carried out. */
-    private static final int CHILDREN_FOR_AN_AMENDMENT = 100;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -70,12 +66,6 @@ final class Admission {
 
     void amend(Order order, Amendment amendment) {
         rate(order.key().trader());
-        if (order.children().size() > Limits.CHILDREN_MAX - CHILDREN_FOR_AN_AMENDMENT) {
-            throw new Refusal(
-                    Kind.CONFLICT,
-                    "the order holds nearly " + Limits.CHILDREN_MAX
-                            + " children, which is all that it may; cancel it and send a new one");
-        }
         Terms wanted = amendment.applyTo(Objects.requireNonNullElse(order.amending(), order.terms()));
         if (!order.isFinal() && order.stop() == null && RiskCheck.mayAddRisk(order, wanted)) {
             check(order.key(), wanted);

@@ -17,7 +17,7 @@ final class Backoff {
 
     private static final long FIRST_WAIT_NS = 1_000 * Time.MILLIS;
     private static final long WAIT_NS = 3_500 * Time.MILLIS;
-    /** Each try is a child, and an order has room for only so many. So the tries slow down after some minutes. */
+    /** Each try costs a child, so the tries slow down after some minutes. */
     private static final int QUICK_TRIES = 100;
 
     private static final long WAIT_PER_SLOW_TRY_NS = 500 * Time.MILLIS;

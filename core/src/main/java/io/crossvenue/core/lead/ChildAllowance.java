@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Order;
 import java.util.function.Consumer;
@@ -36,10 +35,10 @@ final class ChildAllowance {
         }
     }
 
-    /** Where no cap is set, it keeps room for a child on each venue and a resting one, as far as an order can hold them. */
+    /** Where no cap is set, it keeps room for a child on each venue and a resting one. */
     void renew(Order order) {
         int room = proposals.ledger().desk().venues().size() + 1;
-        int wanted = Math.min(Limits.CHILDREN_MAX, order.children().size() + room);
+        int wanted = order.children().size() + room;
         if (order.childrenMax() < wanted
                 && proposals.ledger().desk().limitsOf(order.key().trader()).children() == 0) {
             for (int max = order.childrenMax(); max < wanted; max++) {

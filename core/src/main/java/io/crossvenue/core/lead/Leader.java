@@ -97,6 +97,9 @@ public final class Leader {
 
         void count(RoutingEvent event);
 
+        /** Whether there is memory for more fills and children of an order that has very many. */
+        boolean mayGrow(Order order);
+
         /** The next entry cancels something, so it must not wait for others to share it. */
         default void hurry() {}
 
@@ -313,6 +316,15 @@ public final class Leader {
         }
         routing.effects.sent(order, child);
         gateway(child.venue()).committed(child.id());
+        if (latest != null) {
+            stopIfOutgrown(latest);
+        }
+    }
+
+    private void stopIfOutgrown(Order order) {
+        if (order.isLarge() && !listener.mayGrow(order)) {
+            propose(new Command.StopOrder(order.number(), Stop.FILL_CAP, ""));
+        }
     }
 
     /** The desk, a quarantine, a halt or the books in use have changed. */
@@ -456,9 +468,7 @@ public final class Leader {
                 sizeAtVenue(order, before, report.filled());
             }
             propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
-            if (proposals.order(number).fills().size() >= Order.FILLS_CAP) {
-                propose(new Command.StopOrder(number, Stop.FILL_CAP, ""));
-            }
+            stopIfOutgrown(proposals.order(number));
             Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
             Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
             if (after.state().ended() && !before.state().ended()) {

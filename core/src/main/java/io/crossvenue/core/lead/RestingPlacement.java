@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.market.Book;
@@ -162,7 +161,7 @@ final class RestingPlacement {
 
     /** Whether one more child, were it granted, would go to a withdrawn child's size and not to size that waits. */
     static boolean hasChildToSpare(Order order) {
-        return order.children().size() < Limits.CHILDREN_MAX && !(order.atChildCap() && order.free() > 0);
+        return !(order.atChildCap() && order.free() > 0);
     }
 
     /** A child gives up its place in the queue for a cent, or for the last step to its limit. */

@@ -25,7 +25,8 @@ public final class HandSettlement {
         Child child = draft.child(settle.childId());
         VenueTerms venue = Objects.requireNonNull(ledger.desk().venue(child.venue()));
         Refusal.require(
-                settle.executions().size() <= Order.FILLS_CAP, "fills may have at most " + Order.FILLS_CAP + " items");
+                settle.executions().size() <= Order.FILLS_ASSURED,
+                "fills may have at most " + Order.FILLS_ASSURED + " items");
         Set<String> ids = new HashSet<>();
         for (Execution fill : settle.executions()) {
             Refusal.require(ids.add(fill.execId()), "fills has an execId twice");

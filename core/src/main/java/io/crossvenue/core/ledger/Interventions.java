@@ -160,11 +160,11 @@ final class Interventions {
         return "settled " + childId + " by hand with " + filled + " filled: " + note;
     }
 
-    static void resume(Desk desk, OrderDraft draft, String by) {
+    static void resume(Desk desk, OrderDraft draft, String by, LedgerRules rules) {
         conflictIf(draft.old.isFinal() || !draft.old.atChildCap(), "the order is not held by its cap on children");
-        conflictIf(draft.childrenMax >= Limits.CHILDREN_MAX, "no order may have more children; cancel it");
+        conflictIf(draft.childrenMax >= childrenMax(rules), "no order may have more children; cancel it");
         int more = desk.limitsOf(draft.old.key().trader()).childrenCap();
-        draft.childrenMax = Math.min(draft.childrenMax + more, Limits.CHILDREN_MAX);
+        draft.childrenMax = Math.min(draft.childrenMax + more, childrenMax(rules));
         draft.note(by, "resumed, up to " + (draft.trimmed.children() + draft.childrenMax) + " children");
     }
 
@@ -174,9 +174,14 @@ final class Interventions {
         return !draft.old.isFinal() && why != draft.old.hold();
     }
 
-    static boolean spare(OrderDraft draft, String note) {
-        draft.childrenMax = Math.min(draft.childrenMax + 1, Limits.CHILDREN_MAX);
+    static boolean spare(OrderDraft draft, String note, LedgerRules rules) {
+        draft.childrenMax = Math.min(draft.childrenMax + 1, childrenMax(rules));
         return annotate(draft, note);
+    }
+
+    /** Since 0.4.0 the leader bounds an order by its weight. */
+    private static int childrenMax(LedgerRules rules) {
+        return rules.atLeast(LedgerRules.FROM_0_4) ? Integer.MAX_VALUE / 2 : Limits.CHILDREN_MAX;
     }
 
     /** Returns whether the order is still open. An order keeps only its first so many notes from the router. */

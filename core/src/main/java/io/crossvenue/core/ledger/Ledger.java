@@ -306,7 +306,7 @@ public final class Ledger {
             return Interventions.hold(draft, mark.why()) && save(draft);
         } else if (command instanceof Command.Spare spare) {
             OrderDraft draft = draft(spare.order(), atMicros);
-            return Interventions.spare(draft, spare.note()) && save(draft);
+            return Interventions.spare(draft, spare.note(), rules) && save(draft);
         } else if (command instanceof Command.Annotate annotate) {
             OrderDraft draft = draft(annotate.order(), atMicros);
             return Interventions.annotate(draft, annotate.note()) && save(draft);
@@ -351,7 +351,7 @@ public final class Ledger {
             return late.read(read.venue(), read.cursor());
         } else if (command instanceof Command.Resume resume) {
             OrderDraft draft = draft(resume.order(), atMicros);
-            Interventions.resume(desk(), draft, resume.by());
+            Interventions.resume(desk(), draft, resume.by(), rules);
             return save(draft);
         } else if (command instanceof Command.RememberMarkets seen) {
             remember(seen.markets());

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.IdRange;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
@@ -13,13 +14,13 @@ import io.crossvenue.core.order.OrderStep;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -135,19 +136,24 @@ public final class Trimming {
 
     /** An older step stays if a trade came under its terms, or the trade would be told under terms that it breaks. */
     private static List<OrderStep> stepsLeft(Order order, List<OrderStep> steps, int first) {
-        NavigableSet<Long> trades = new TreeSet<>();
-        order.fills().forEach(fill -> trades.add(fill.version()));
-        order.corrections().forEach(correction -> trades.add(correction.trade().version()));
+        long[] trades = LongStream.concat(
+                        order.fills().stream().mapToLong(Fill::version),
+                        order.corrections().stream()
+                                .mapToLong(correction -> correction.trade().version()))
+                .sorted()
+                .toArray();
         return IntStream.range(0, steps.size())
                 .filter(i -> i >= first
-                        || !trades.subSet(
-                                        steps.get(i).version(),
-                                        true,
-                                        steps.get(i + 1).version(),
-                                        true)
-                                .isEmpty())
+                        || anyBetween(
+                                trades, steps.get(i).version(), steps.get(i + 1).version()))
                 .mapToObj(steps::get)
                 .toList();
+    }
+
+    private static boolean anyBetween(long[] sorted, long from, long through) {
+        int found = Arrays.binarySearch(sorted, from);
+        int next = found >= 0 ? found : -found - 1;
+        return next < sorted.length && sorted[next] <= through;
     }
 
     /** Of the items that may go, only the newest so many stay. */

@@ -91,17 +91,26 @@ public final class ChildList extends AbstractList<Child> implements RandomAccess
         return found;
     }
 
-    /** From 0, or -1 if there is no such child. Until some are trimmed, a ledger's children are where their ids say. */
+    /** From 0, or -1 if there is no such child. Until some are trimmed, a ledger's children are where their ids say, and they always keep that order. */
     static int placeOf(List<Child> children, String childId) {
         int named = OrderIds.placeOf(childId) - 1;
         if (named >= 0 && named < children.size() && children.get(named).id().equals(childId)) {
             return named;
         }
-        int place = children.size() - 1;
-        while (place >= 0 && !children.get(place).id().equals(childId)) {
-            place--;
+        int low = 0;
+        int high = children.size() - 1;
+        while (high - low >= SHORT) {
+            int middle = (low + high + 1) >>> 1;
+            if (OrderIds.placeOf(children.get(middle).id()) - 1 <= named) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
         }
-        return place;
+        while (high >= low && !children.get(high).id().equals(childId)) {
+            high--;
+        }
+        return high >= low ? high : -1;
     }
 
     @Override

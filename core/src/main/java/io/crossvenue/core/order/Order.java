@@ -52,8 +52,8 @@ public record Order(
         Trimmed trimmed,
         ChangeDate amendedAt) {
 
-    /** An order with this many fills is stopped. It keeps them all, and those that its children still get. */
-    public static final int FILLS_CAP = 10_000;
+    /** An order may have this many fills, or half as many children, however short memory is. */
+    public static final int FILLS_ASSURED = 10_000;
 
     public Order {
         children = ChildList.of(children);
@@ -112,6 +112,11 @@ public record Order(
     /** Oldest first. It costs nothing for the children that have settled. */
     public List<Child> unsettledChildren() {
         return ChildList.unsettled(children);
+    }
+
+    /** Whether it may go on only while there is memory for it. It keeps all its fills in any case. */
+    public boolean isLarge() {
+        return fills.size() >= FILLS_ASSURED || children.size() >= FILLS_ASSURED / 2;
     }
 
     public boolean atChildCap() {

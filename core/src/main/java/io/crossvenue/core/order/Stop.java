@@ -15,7 +15,7 @@ public enum Stop {
     TIME_UP(Status.CANCELLED),
     /** An operator settled one of its children, and did not ask for the rest to be routed, or proved wrong. */
     SETTLED(Status.CANCELLED),
-    /** It has {@link Order#FILLS_CAP} fills. */
+    /** Its fills and children have taken all the memory that they may. */
     FILL_CAP(Status.CANCELLED),
     KILL_SWITCH(Status.CANCELLED),
     /** One of its contract's symbols was replaced or removed. */

@@ -221,14 +221,15 @@ class CorrectionsTest {
     }
 
     @Test
-    void anOrderIsStoppedAtTheCapOnFillsAndKeepsThoseThatFollow() {
+    void anOrderWithNoMemoryForMoreFillsIsStoppedAndKeepsThoseThatFollow() {
+        shard.shortOfMemory = true;
         shard.b.drop();
         long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_000, 5_200, TimeInForce.GTC, 0));
-        int fills = 6 * Order.FILLS_CAP;
+        int fills = 6 * Order.FILLS_ASSURED;
 
-        IntStream.range(1, Order.FILLS_CAP).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
+        IntStream.range(1, Order.FILLS_ASSURED).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
         assertThat(shard.a.cancels).isEmpty();
-        shard.a.reports(WORKING, Order.FILLS_CAP, fill("e" + Order.FILLS_CAP, 1));
+        shard.a.reports(WORKING, Order.FILLS_ASSURED, fill("e" + Order.FILLS_ASSURED, 1));
         assertThat(shard.a.cancels).containsExactly(shard.a.child());
         shard.newLeader();
         IntStream.rangeClosed(1, fills).forEach(n -> shard.a.reports(CANCELLED, fills, fill("e" + n, 1)));

@@ -11,21 +11,21 @@ import static io.crossvenue.core.order.Side.SELL;
 import static io.crossvenue.core.order.TimeInForce.GTC;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** No order wears out, or needs an operator, because the market was unkind. */
 class LongLifeTest {
@@ -121,10 +121,7 @@ class LongLifeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An order holds all its fills, so their number has a cap",
-            withExceptions = MultipleFailuresError.class)
-    void anOrderRestsOnHoweverManyFillsItHas() {
+    void anOrderWithVeryManyFillsRestsOnWhileThereIsMemory() {
         long bid = shard.submit(on("A", terms(BUY, 20_000, 5_200, GTC)));
 
         for (int filled = 0; filled < 11_000; filled += 1_000) {
@@ -135,24 +132,37 @@ class LongLifeTest {
         }
 
         assertThat(shard.order(bid).filled()).isEqualTo(11_000);
-        assertSoftly(promise -> promise.assertThat(shard.order(bid).stop()).isNull());
+        assertThat(shard.order(bid).stop()).isNull();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A child that has filled something is never trimmed",
-            withExceptions = MultipleFailuresError.class)
-    void anOrderGoesOnHoweverManyOfItsChildrenHaveFilledSomething() {
+    void anOrderWithVeryManyChildrenThatFilledGoesOnWhileThereIsMemory() {
         long bid = shard.submit(on("A", terms(BUY, 20_000, 5_200, GTC)));
 
-        for (int child = 1; child <= Limits.CHILDREN_MAX; child++) {
+        for (int child = 1; child <= 2 * (Limits.CHILDREN_MAX + 100); child++) {
             assertThat(shard.a.orders).hasSize(child);
-            shard.a.reports(CANCELLED, 1, ScriptedVenue.fill("x" + child, 1));
+            if (child % 2 == 0) {
+                shard.a.reports(CANCELLED, 1, ScriptedVenue.fill("x" + child, 1));
+            } else {
+                shard.a.reports(CANCELLED, 0);
+            }
             shard.waitMillis(1_000);
             shard.a.feedCatchesUp();
         }
+        shard.a.reports(WORKING, 0);
+        shard.amend(bid, new Amendment("larger", 30_000, 0));
 
-        assertSoftly(promise -> promise.assertThat(shard.order(bid).hold()).isNull());
+        Order order = shard.order(bid);
+        assertThat(order.status()).isEqualTo(Status.WORKING);
+        assertThat(order.trimmed().children()).isGreaterThan(Limits.CHILDREN_MAX);
+        assertThat(order.fills())
+                .hasSize(Limits.CHILDREN_MAX + 100)
+                .allMatch(fill -> order.child(fill.childId()) != null);
+        assertThat(order.child(shard.a.orders.get(1_000).childId())).isNull();
+
+        shard.shortOfMemory = true;
+        shard.a.reports(WORKING, 1, ScriptedVenue.fill("last", 1));
+        assertThat(shard.order(bid).stop()).isEqualTo(Stop.FILL_CAP);
     }
 
     /** A bid rests on A, and B shows an offer that no child finds. */

@@ -60,6 +60,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     /** While set, entries wait in the log uncommitted. */
     boolean logStalled;
 
+    boolean shortOfMemory;
+
     boolean deskCaughtUp = true;
 
     /** The leader asks for one whenever it has an order to decide for. */
@@ -225,6 +227,11 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     @Override
     public void entryWanted() {
         entriesWanted++;
+    }
+
+    @Override
+    public boolean mayGrow(Order order) {
+        return !shortOfMemory;
     }
 
     @Override

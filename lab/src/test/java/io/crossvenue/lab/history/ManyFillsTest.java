@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -22,6 +23,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A child gets more fills, unheard, than its venue's connection could carry in one answer. */
 class ManyFillsTest {
@@ -31,19 +34,38 @@ class ManyFillsTest {
 
     @Test
     void everyFillIsFetchedAndTheOrderStops() {
-        Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.GTC, 0);
-        routers.ask(front -> front.submit(key("o"), resting));
-        routers.runFor(100);
-        sellUnheard(FILLS);
+        Order order = afterFills(FILLS);
 
-        routers.runFor(10_000);
-
-        Order order = routers.order("o");
         assertThat(order.isFinal()).isTrue();
         assertThat(order.stop()).isEqualTo(Stop.FILL_CAP);
         assertThat(order.filled()).isEqualTo(FILLS);
         assertThat(order.fills().stream().map(Fill::execId).distinct().count()).isEqualTo(FILLS);
         assertThat(routers.venue.stats().queries()).isBetween(FILLS / 1_024L, 150L);
+    }
+
+    @Test
+    void anOrderThatTheHeapHasRoomForRestsOnThroughATakeover() {
+        Order order = afterFills(40_000);
+        assertThat(order.stop()).isNull();
+
+        Routers.Node first = routers.leader();
+        first.host.kill();
+        routers.await(() -> routers.leader() != first);
+        first.start();
+        routers.awaitReady();
+        routers.cancel("o");
+
+        assertThat(routers.order("o").fills()).hasSize(40_000).isEqualTo(order.fills());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An order holds all its fills, so the heap bounds their number",
+            withExceptions = MultipleFailuresError.class)
+    void anOrderRestsOnHoweverManyFillsItHas() {
+        Order order = afterFills(FILLS);
+
+        assertSoftly(promise -> promise.assertThat(order.stop()).isNull());
     }
 
     /** Children that have not filled are asked about first, and so make long answers seem unlikely. */
@@ -70,6 +92,15 @@ class ManyFillsTest {
                         .mapToLong(n -> routers.order("o" + n).filled())
                         .sum())
                 .isEqualTo(200 * 500);
+    }
+
+    private Order afterFills(int singles) {
+        Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.GTC, 0);
+        routers.ask(front -> front.submit(key("o"), resting));
+        routers.runFor(100);
+        sellUnheard(singles);
+        routers.runFor(10_000);
+        return routers.order("o");
     }
 
     private void sellUnheard(int singles) {

@@ -144,6 +144,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     @Override
+    public boolean mayGrow(Order order) {
+        return OrderBudget.of(context).mayGrow(leader.ahead().orders(), order);
+    }
+
+    @Override
     public void hurry() {
         cancelling = true;
         entryWanted();

@@ -4,20 +4,38 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.replication.Membership;
 
 /**
  * The bytes of heap that one shard's orders may take. Past it a leader refuses new orders and amendments, each with a
  * {@link Refusal}, and never a cancel or a venue's report.
+ *
+ * @param orderBytesMax what one order may take, since each answer about it and each stream holds all of it as text
  */
-public record OrderBudget(long bytesMax) {
+public record OrderBudget(long bytesMax, long orderBytesMax) {
     /** A router has two ledgers for each shard, and snapshots, copies and its collector need room beside them. */
     private static final int SHARE_OF_HEAP = 5;
     /** An order that weighs this much has been amended many times. */
     private static final long HEAVY_BYTES = 16 << 10;
 
+    private static final int ORDERS_SHARE_OF_HEAP = 256;
+
+    /** The children and steps of an order of this weight still fit in one log entry, as its corrections need. */
+    private static final long ORDER_BYTES_MAX = 16 << 20;
+
     /** An equal share for each of the shards that a router holds. */
-    public static OrderBudget of(long heapBytes, int shardsHeld) {
-        return new OrderBudget(heapBytes / SHARE_OF_HEAP / shardsHeld);
+    static OrderBudget of(RouterContext context) {
+        long heapBytes = context.host().heapBytes();
+        Membership membership = context.settings().membership();
+        int shardsHeld = -Math.floorDiv(
+                -membership.shards() * membership.replicas(),
+                membership.routers().size());
+        return new OrderBudget(
+                heapBytes / SHARE_OF_HEAP / shardsHeld, Math.min(ORDER_BYTES_MAX, heapBytes / ORDERS_SHARE_OF_HEAP));
+    }
+
+    boolean mayGrow(OrderTable orders, Order order) {
+        return orders.bytes() < bytesMax && OrderWeight.of(order) < orderBytesMax;
     }
 
     void checkSubmit(OrderTable orders) {

@@ -16,7 +16,6 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Host;
-import io.crossvenue.replication.Membership;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.call.Call;
@@ -56,18 +55,11 @@ public final class OrderHandler {
         this.context = context;
         options = context.settings().answers();
         host = context.host();
-        budget = OrderBudget.of(
-                host.heapBytes(), shardsHeldMax(context.settings().membership()));
+        budget = OrderBudget.of(context);
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
         this.deadline = deadline;
-    }
-
-    private static int shardsHeldMax(Membership membership) {
-        return -Math.floorDiv(
-                -membership.shards() * membership.replicas(),
-                membership.routers().size());
     }
 
     /** A repeat is recognised before any check that could refuse it. */
