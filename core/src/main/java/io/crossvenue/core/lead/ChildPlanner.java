@@ -1,9 +1,14 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** Turns offers into one round of children, by net price alone. Each child is aimed at exactly the size that it wants. */
 final class ChildPlanner {
@@ -20,20 +25,49 @@ final class ChildPlanner {
         this.tactics = tactics;
     }
 
-    /** A venue whose part is under its least size is left out. */
+    /** A venue whose part is under its least size gets that size or nothing, whichever is better for the order. */
     List<Offer> split(List<Offer> offers, Terms terms, long size) {
-        List<Offer> legs = tactics.split(offers, terms, size);
+        return split(offers, List.of(), terms, size);
+    }
+
+    /** @param floors the first contracts of some offers, which are taken whatever they cost */
+    private List<Offer> split(List<Offer> offers, List<Offer> floors, Terms terms, long size) {
+        List<Offer> legs =
+                floors.isEmpty() ? tactics.split(offers, terms, size) : splitAbove(offers, floors, terms, size);
         for (Offer leg : legs) {
             if (tooSmall(leg)) {
-                return split(
+                List<Offer> without = split(
                         offers.stream()
                                 .filter(offer -> !offer.book().equals(leg.book()))
                                 .toList(),
+                        floors,
                         terms,
                         size);
+                Offer floor = first(leg.rules().minTakingSize(), leg, offers, terms);
+                if (tooSmall(floor) || Offer.size(floors) + floor.size() > size) {
+                    return without;
+                }
+                List<Offer> with = split(
+                        offers, Stream.concat(floors.stream(), Stream.of(floor)).toList(), terms, size);
+                return better(with, without, terms) ? with : without;
             }
         }
         return legs;
+    }
+
+    private List<Offer> splitAbove(List<Offer> offers, List<Offer> floors, Terms terms, long size) {
+        List<Offer> above = tactics.split(Planner.without(offers, floors), terms, size - Offer.size(floors));
+        Map<Book, Offer> legs = new LinkedHashMap<>();
+        Stream.concat(above.stream(), floors.stream())
+                .forEach(part -> legs.merge(
+                        part.book(), part, (one, other) -> first(one.size() + other.size(), part, offers, terms)));
+        return List.copyOf(legs.values());
+    }
+
+    /** So many contracts of the offer that the leg is part of. */
+    private static Offer first(long size, Offer leg, List<Offer> offers, Terms terms) {
+        return Planner.split(List.of(Objects.requireNonNull(Offer.on(leg.book(), offers))), terms.side(), size)
+                .get(0);
     }
 
     /** @param atMost the offers as they would be if all the size in doubt were free; empty if none is */
