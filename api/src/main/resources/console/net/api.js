@@ -58,6 +58,7 @@ export async function attempt(method, path, { body, headers, key = savedKey(), d
     }
     if (response.status === 401 && key === savedKey()) signOut(true);
     const { detail, shardsWithIt } = await response.json();
+    if (!detail) throw new Error("only a balancer answered, and it may have passed the request on");
     throw new ApiError(response.status, detail, shardsWithIt?.length > 0);
   } catch (error) {
     if (error instanceof ApiError) throw error;

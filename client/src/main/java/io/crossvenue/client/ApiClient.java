@@ -253,7 +253,10 @@ public final class ApiClient {
                 }
                 // An upload's later steps may still be missing, so it is repeated.
                 partly = problem(answer).has("shardsWithIt") && !request.type().equals(CSV) ? trouble : partly;
-                inDoubt |= change && status >= 500 && status != 503;
+                // A balancer may say 503 of a request that it had passed on.
+                inDoubt |= change
+                        && status >= 500
+                        && (status != 503 || problem(answer).isMissingNode());
                 attempts.answered(current, trouble);
             }
             if (partly != null && attempts.allTried()) {

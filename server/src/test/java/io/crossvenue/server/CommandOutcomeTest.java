@@ -109,6 +109,17 @@ class CommandOutcomeTest {
     }
 
     @Test
+    void a503ThatIsNotARoutersLeavesADoubt() throws IOException {
+        HttpHandler balancer = exchange -> {
+            exchange.sendResponseHeaders(503, -1);
+            exchange.close();
+        };
+
+        assertThat(routers.add(balancer).add(saying(422)).run("buy C0 1 0.5").err())
+                .contains(DOUBT);
+    }
+
+    @Test
     void anAmendmentInDoubtCanBeRepeatedWithItsId() throws IOException {
         CommandRun run = routers.add(saying(504)).add(saying(429)).run("amend A --size 1");
         String id = heard.get(0).body().path("amendId").asText();

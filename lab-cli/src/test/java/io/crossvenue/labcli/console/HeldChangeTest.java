@@ -63,6 +63,16 @@ class HeldChangeTest extends ConsoleFixture {
         assertThat(order.has("amending")).isFalse();
     }
 
+    @Test
+    void a503ThatIsNotARoutersLeavesADoubt() {
+        openContract(0, CLUSTER.key(0), "C1");
+
+        assertThat(browser.run("""
+        window.fetch = async () => Response.json({message: "no healthy upstream"}, {status: 503});
+        return import("/net/api.js").then(api => api.attempt("POST", "/v1/orders")).catch(error => error.unknown);
+        """)).isEqualTo(true);
+    }
+
     /** The router cannot date this one, so the page must. */
     @Test
     void anAmendmentHeldInAProxyUndoesNoLaterOne() {

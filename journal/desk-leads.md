@@ -1,0 +1,24 @@
+# Leads about the desk's controls that changed no code
+
+## Cancels and kills after a power cut of all routers, with one shard still down
+
+They get 503 on the shards that are back. We found no fix that keeps "a revoked key never works again".
+
+Take two histories. In one, all machines lost power. In the other, a key was revoked with a 200, the shards that are back were then restored from older backups, and only the shard that is down has the revocation.
+The routers that are up have the same disks in both, no witness, and the same lists from the venues. So they must answer alike, and in the second history a 200 would serve a revoked key.
+A minority of the missing shard proves nothing, since a revocation needs only its majority. Meanwhile no shard sends a child, and a pull with `rescue.key` cancels every one that rests.
+
+`OneShardAwayTest` keeps the two cases as expected failures.
+
+## A pull's request for the kill switch is deleted once one shard has it
+
+That shard has then committed it. Every front relays it, and a shard that returns asks the others first. Keeping the request would only let it undo an operator's later lift.
+
+## A quarantine spreads only through shard 0
+
+The shard that saw the contradiction stops using the venue at once. The others make the same checks on their own children, and an operator can kill the venue without shard 0.
+Spreading it as a stop would lose its guard against undoing an operator's decision.
+
+## `admin kill` took 31 s to answer with shard 0's routers paused
+
+By reading, the switch is in force after the first router that served. The command then tries each router once for a full answer, and waits 8 s for each that is frozen.
