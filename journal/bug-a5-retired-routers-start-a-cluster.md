@@ -8,6 +8,6 @@
 
 **Cost.** After a power cut of all, a shard of three needs all but one of the routers that do not hold it. An operator can vouch for going on without them.
 
-**What stays.** Routers that are restored with a file from before the others were added cannot know of them.
+**What stays.** Routers that are restored with a file from before the others were added must [be told](bug-retired-routers-with-an-old-file.md).
 
 **Test.** `MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers`.

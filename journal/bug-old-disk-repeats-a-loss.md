@@ -7,6 +7,6 @@
 **Fix.** Warnings go with the log. Beside a working majority only theirs count. Otherwise those of the voters and of the logs in the newest term count, with any that were raised after all of those.
 The later ones are needed: a peer that has just been vouched for has not yet installed the newest log, and the others go on by its word.
 
-**What stays.** "After" goes by serials, which come from single clocks. If the vouch was given on a router with a fast clock, and its disk returns in a power cut of all, the warning still comes back. That stops the desk and loses nothing.
+"After" goes by serials, which at first [came from single clocks](bug-fast-clock-outdates-a-restore.md).
 
-**Tests.** `OldDiskTest.anOldDiskBringsBackNoLossOfItsHistory`. `OldDiskTest.norInAPowerCutOneThatAFastClockDated` is expected to fail.
+**Tests.** `OldDiskTest.anOldDiskBringsBackNoLossOfItsHistory`.

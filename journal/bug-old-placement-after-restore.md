@@ -11,8 +11,7 @@ A leader with an empty log skips it, so a new cluster does it at its first chang
 
 **Cost.** One entry, and one write of `placement` on each router, after a majority has rebooted. The version that `admin placement` shows changes then, and a change to the placement that was held up from before is refused.
 
-**What stays.** A version comes from one router's clock. If that was fast when the undone move was made, and still shows a time after the restore, the old placement wins as before.
+A fast clock could still [defeat this](bug-fast-clock-outdates-a-restore.md), which was mended later.
 
 **Tests.** `MoveTest.aDiskThatMissedARestoreDoesNotBringItsPlacementBack`. The simulator now returns old disks in seeds that have moved replicas, which it used to leave out.
 Seeds 212 and 276 then failed on the idle archive of a shard that the returning router no longer holds, so that check compares only the archives of replicas.
-`MoveTest.norDoesOneWhoseMoveWasDatedByAFastClock` is expected to fail.

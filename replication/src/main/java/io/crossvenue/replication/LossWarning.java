@@ -5,8 +5,8 @@ package io.crossvenue.replication;
  * kind for good, and every leader is told. So a state machine records, for each kind, the highest serial that it has
  * reacted to.
  *
- * @param serial higher than that of any earlier warning of this kind, and at least the generation of the replica that
- *     raised it, so it tells when that was
+ * @param serial higher than that of any earlier warning of this kind, and at least the generation for the time on
+ *     which the replicas' clocks agreed, so it tells when it was raised
  * @param text what happened and what may be missing, for an operator
  */
 public record LossWarning(Kind kind, long serial, String text) {

@@ -25,6 +25,8 @@ import org.opentest4j.MultipleFailuresError;
 
 /** One shard begins on routers 0, 1 and 2 of five. Each test takes a step by hand. */
 class MoveTest {
+    private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+
     private final Cluster cluster =
             new Cluster(1, 5, 1, 3, Cluster.SMALL).startAll().commit(50).warm();
 
@@ -197,15 +199,6 @@ class MoveTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A placement's version comes from one router's clock",
-            withExceptions = MultipleFailuresError.class)
-    void norDoesOneWhoseMoveWasDatedByAFastClock() {
-        cluster.host(4).skewClock(Duration.ofDays(1).toMillis());
-        aDiskThatMissedARestoreDoesNotBringItsPlacementBack(4, false);
-    }
-
-    @Test
     void anEmptiedRouterJoinsWhenOnlyTheShardsOtherReplicasAreLeftOfSix() {
         Cluster six = new Cluster(1, 6, 1, 3, Cluster.SMALL).startAll().commit(50);
         List.of(2, 3, 4, 5).forEach(router -> six.machine(router).powerOff());
@@ -216,13 +209,54 @@ class MoveTest {
         six.commit(10).awaitReady();
     }
 
+    /** A dial to a machine that is off hangs, so the moment of the start matters. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 150, 450, 850})
+    void retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster(int laterMillis) {
+        Cluster grown = grownAwayFromRestoredRouters();
+        grown.world.runFor(Duration.ofMillis(laterMillis));
+
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+
+        assertThat(grown.world.runUntil(() -> grown.leaders(0).size() > 1, Duration.ofSeconds(10)))
+                .as("a second leader")
+                .isFalse();
+        IntStream.range(0, 6).forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::start);
+        assertThat(grown.commitsAnything()).as("alone, after a power cut").isFalse();
+    }
+
     @Test
-    @ExpectedToFail(
-            value = "Nothing on their disks names the routers that were added",
-            withExceptions = MultipleFailuresError.class)
-    void retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster() {
+    @ExpectedToFail(value = "Nothing tells this from a restore of the whole cluster", withExceptions = MultipleFailuresError.class)
+    void norDoTheyWhileTheAddedRoutersAreDown() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        IntStream.range(3, 6).forEach(router -> grown.machine(router).powerOff());
+
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        assertSoftly(promise -> promise.assertThat(grown.leaders(0)).isEmpty());
+    }
+
+    @Test
+    void retiredRoutersThatWentOnUnheardDoNotDrawTheOthersIntoTheirHistory() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        List<Integer> added = List.of(3, 4, 5);
+        added.forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        added.forEach(grown::start);
+        grown.warm();
+
+        assertThat(grown.run(3).replication.peers().placement().get().replicasOf(0))
+                .isEqualTo(added);
+        assertThat(grown.status(3).ready()).isTrue();
+    }
+
+    private static Cluster grownAwayFromRestoredRouters() {
         Cluster grown = Cluster.running(3).warm();
-        List<Integer> first = List.of(0, 1, 2);
+        List<Integer> first = FOUNDERS;
         List<Storage.Image> backups = first.stream()
                 .map(router -> grown.machine(router).disk().copy())
                 .toList();
@@ -244,12 +278,7 @@ class MoveTest {
         first.forEach(router -> grown.machine(router).powerOff());
         grown.commit(20).warm();
         first.forEach(router -> grown.machine(router).disk().restore(backups.get(router)));
-
-        first.forEach(grown::startOnItsOwnHistory);
-        grown.warm();
-
-        assertSoftly(
-                promise -> promise.assertThat(grown.leaders(0)).as("leaders").hasSize(1));
+        return grown;
     }
 
     private static void change(Cluster cluster, int at, UnaryOperator<Placement> command) {

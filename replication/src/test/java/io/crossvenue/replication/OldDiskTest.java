@@ -12,8 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /**
  * All routers are restored and go on. Some then get back the disks that they had before, whose logs went on for more
@@ -108,9 +106,6 @@ class OldDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A warning's serial comes from one router's clock",
-            withExceptions = MultipleFailuresError.class)
     void norInAPowerCutOneThatAFastClockDated() {
         anOldDiskBringsBackNoLossOfItsHistory(3, 1, true, true);
     }

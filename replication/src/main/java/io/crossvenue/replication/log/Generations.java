@@ -27,6 +27,11 @@ public final class Generations {
         return (generation & WRITTEN_OFF) == WRITTEN_OFF;
     }
 
+    /** The lowest that could be claimed at this time. */
+    public static long at(long wallMicros) {
+        return counterAbove(0, wallMicros);
+    }
+
     /** When it was claimed, by the claimant's clock. It is later if that clock was behind an earlier claim. */
     public static long millisOf(long generation) {
         return generation >> RANDOM_BITS;

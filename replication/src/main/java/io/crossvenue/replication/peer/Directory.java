@@ -87,7 +87,7 @@ final class Directory {
                 : placement.get().routers().get(router).peer();
     }
 
-    private boolean isKnown(int router) {
+    boolean isKnown(int router) {
         return router
                 < Math.max(
                         membership.routers().size(), placement.get().routers().size());
@@ -110,7 +110,10 @@ final class Directory {
 
     synchronized HelloReply admit(Hello hello) {
         int from = hello.from();
-        if (!hello.shape().equals(membership.shape())) {
+        if (hello.service().equals(PlacementNotices.SERVICE)) {
+            boolean ours = identity != null && hello.identity().equals(identity.cluster());
+            return ours ? new HelloReply("", "", List.of()) : HelloReply.refused("it is not of that cluster");
+        } else if (!hello.shape().equals(membership.shape())) {
             return refuse("its cluster has " + membership.shape());
         } else if (hello.to() != membership.self() || from == membership.self()) {
             return refuse("that address is router " + membership.self() + "'s");
@@ -126,7 +129,7 @@ final class Directory {
         }
         Address address = listeningAt(hello);
         boolean elsewhere = !address.equals(addressOf(from));
-        boolean holderAbsent = presences.getOrDefault(from, 0) == 0;
+        boolean holderAbsent = !hasDialledIn(from);
         if (elsewhere && !hello.identity().isEmpty() && hello.seat() < seatOf(from)) {
             host.count(ReplicationEvent.PEER_REFUSED);
             String why = "router " + from + LinkFailure.REPLACED + addressOf(from);
@@ -181,6 +184,10 @@ final class Directory {
         if (change > 0) {
             accountedFor.add(router);
         }
+    }
+
+    synchronized boolean hasDialledIn(int router) {
+        return presences.getOrDefault(router, 0) > 0;
     }
 
     synchronized boolean wasReplaced() {

@@ -63,8 +63,8 @@ final class FramedLink implements Link, Connection.Handler {
         router = toRouter;
     }
 
-    /** Ends the handshake. Until then nothing keeps the link alive. */
-    void establish(int withRouter, Address at) {
+    /** Ends the handshake. Until then, or with no address, nothing keeps the link alive. */
+    void establish(int withRouter, @Nullable Address at) {
         router = withRouter;
         address = at;
     }

@@ -22,6 +22,7 @@ import java.nio.ByteBuffer;
  *   <li>{@code replication/copy/N}: A sealed snapshot and batch, in pieces of 512 KiB that the receiver asks for one
  *       by one.
  *   <li>{@code replication/presence}: Placements, proposals of them, and {@code MoveReport}. Its handshake spreads the identity and new addresses.
+ *   <li>{@code replication/notice}: One placement, which may come from a router that the receiver does not know.
  * </ul>
  *
  * @param identity of its cluster; empty if it has an empty disk and wants to be told

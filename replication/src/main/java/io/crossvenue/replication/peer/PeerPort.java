@@ -53,9 +53,12 @@ public final class PeerPort implements Peers {
     /** Binds the port. Call it from outside any loop. */
     public void open() {
         serve(PRESENCE, portLoop, () -> new Presence(1));
+        serve(PlacementNotices.SERVICE, portLoop, () -> new PlacementNotices.Receiver(onPresenceFrame));
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
+        portLoop.execute(
+                new PlacementNotices(host, portLoop, network, membership, directory, placement, onPresenceOpened)::start);
     }
 
     /** A router that is in the configuration may have been added since this one last heard. */
@@ -90,6 +93,12 @@ public final class PeerPort implements Peers {
     /** Whether that is this router, or one that it has a link with. Any thread may call it. */
     public boolean hears(int router) {
         return router == membership.self() || presencesOf.getOrDefault(router, 0) > 0;
+    }
+
+    /** Whether some router has told of a newer placement than this one has stored. Any thread may call it. */
+    public boolean isStoringPlacement() {
+        long stored = placement.get().version();
+        return toldVersions.values().stream().anyMatch(told -> told > stored);
     }
 
     /** Sends on every presence link. Call it on the port's loop. */

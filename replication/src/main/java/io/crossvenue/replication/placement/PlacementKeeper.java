@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ public final class PlacementKeeper {
     private final BiConsumer<Placement, Runnable> store;
     private final Map<List<Integer>, Heard> reports = new HashMap<>();
     private volatile Consumer<Revision> proposer = revision -> {};
+    private volatile LongSupplier clock;
     private long newestHeard;
     private boolean stepPlanned;
 
@@ -59,13 +61,22 @@ public final class PlacementKeeper {
         this.port = port;
         this.self = self;
         this.store = store;
+        clock = loop::wallMicros;
         port.onPresence(this::greet, this::received);
+    }
+
+    /**
+     * Versions are dated by this clock, which any thread may read. With one machine's, a fast one would put a version
+     * above that of a later restore.
+     */
+    public void dateBy(LongSupplier agreedMicros) {
+        clock = agreedMicros;
     }
 
     /** Starts shard 0's replica on a state machine that keeps the placement too. */
     public <T extends Replica> T join(Loop shardLoop, StateMachine machine, Function<StateMachine, T> start) {
         PlacementLog log =
-                new PlacementLog(machine, shardLoop, this::current, decided -> loop.execute(() -> hear(decided)));
+                new PlacementLog(machine, () -> clock.getAsLong(), this::current, decided -> loop.execute(() -> hear(decided)));
         T replica = start.apply(log);
         log.runOn(replica);
         proposer = revision -> shardLoop.execute(() -> log.propose(revision));
@@ -125,7 +136,7 @@ public final class PlacementKeeper {
     }
 
     private long nextVersion() {
-        return current().nextVersion(loop.wallMicros());
+        return current().nextVersion(clock.getAsLong());
     }
 
     private void greet(Link link) {

@@ -1,6 +1,5 @@
 package io.crossvenue.replication.placement;
 
-import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -10,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PlacementLog implements StateMachine {
     private final StateMachine machine;
-    private final Loop loop;
+    private final LongSupplier wallMicros;
     private final Supplier<Placement> stored;
     private final Consumer<Placement> onDecided;
     private @Nullable Replica replica;
@@ -28,9 +28,9 @@ public final class PlacementLog implements StateMachine {
     private long leadingTerm;
     private long proposedBase = -1;
 
-    PlacementLog(StateMachine machine, Loop loop, Supplier<Placement> stored, Consumer<Placement> onDecided) {
+    PlacementLog(StateMachine machine, LongSupplier wallMicros, Supplier<Placement> stored, Consumer<Placement> onDecided) {
         this.machine = machine;
-        this.loop = loop;
+        this.wallMicros = wallMicros;
         this.stored = stored;
         this.onDecided = onDecided;
     }
@@ -57,7 +57,7 @@ public final class PlacementLog implements StateMachine {
         if (hasHistory
                 && Objects.requireNonNull(replica).lossWarnings().stream()
                         .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
-            propose(PlacementFormat.Revision.of(now, now.nextVersion(loop.wallMicros())));
+            propose(PlacementFormat.Revision.of(now, now.nextVersion(wallMicros.getAsLong())));
         }
     }
 

@@ -14,6 +14,7 @@ import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.peer.PlacementNotices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -252,8 +253,13 @@ public final class Recovery implements RecoveryResponder.Source {
             askLater(objection.get().waitingFor());
             return;
         }
+        if (decision.mayLackEntries() && mayYetHearOfAMove()) {
+            waitingFor = "word of any routers that were added after this disk was copied";
+            group.loop().schedule(group.beatNs(), this::ask);
+            return;
+        }
         hardState = hardState.withOnly(acceptedElsewhere ? heardWarnings : decision.warningsAmong(heardWarnings));
-        long serial = Math.max(heardWarnings.highestSerial() + 1, claim);
+        long serial = Math.max(heardWarnings.highestSerial() + 1, Generations.at(rounds.agreedWallMicros()));
         decision.unwitnessedStart(serial).ifPresent(this::warn);
         if (!acceptedElsewhere) {
             decision.loss(serial, mayHold).ifPresent(this::warn);
@@ -266,6 +272,12 @@ public final class Recovery implements RecoveryResponder.Source {
                     group.rankOf(router), Generations.writeOff(generationOf(router), wallMicros()));
         }
         take(decision);
+    }
+
+    /** A shard with one replica never moves. */
+    private boolean mayYetHearOfAMove() {
+        return !group.others().isEmpty()
+                && (group.loop().nowNs() - startedNs < PlacementNotices.AWAITED_NS || port.isStoringPlacement());
     }
 
     /** One fast clock must not decide, or later restores would skip nothing until the others had caught up with it. */

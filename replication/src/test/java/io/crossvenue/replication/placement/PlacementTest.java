@@ -221,7 +221,7 @@ class PlacementTest {
         };
         return new PlacementLog(
                 machine,
-                new World(1).machine("m").start().newLoop("shard"),
+                () -> 0,
                 () -> first(3, 1),
                 placement -> decided.add(placement.version()));
     }

@@ -89,6 +89,7 @@ public final class Router {
                 new RouterLoad(control, settings.batching()),
                 this::revise,
                 this::health);
+        replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
         whenIdentified(control, cluster -> context.clock().link(replication.peers()));

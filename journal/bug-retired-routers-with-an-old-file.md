@@ -1,0 +1,20 @@
+# Retired routers with an old file started a second cluster
+
+**Found by** a model-run tester of the recovery fixes. Three routers were replaced by three others, and later restored with their cluster file from before that. They elected a leader while the real cluster ran.
+
+**Cause.** Nothing that they had named the added routers. Those did not dial retired routers, and would have been refused as unknown.
+
+**Fix.** An added router sends its placement, five times a second, to each earlier router that has not linked to it. Any router takes such a notice from its own cluster, stores the placement if it is newer, and so gives up its replicas for good.
+A recovery whose log may be old listens for a second before it goes on.
+
+**Options.** Ordinary presence links to retired routers would have been less code. But a second cluster that has once run has the later placement, and the real one would have adopted it and set its own data aside. So a notice goes one way.
+Holding the recovery for an operator, with nothing stored, would have lasted only until the next power cut.
+
+**Cost.** A start with no witness takes up to a second longer, a cluster's first one too. Retired routers' addresses are dialled for ever.
+
+**What stays, and why.** If no added router can reach them in that second, the restored routers see exactly what they would after a rightful restore of the whole cluster, which must go on with no operator.
+The venues then show the loss, so they start with the kill switch on and refuse the repeats of orders that they lack.
+
+**Tests.** `MoveTest.retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster` and `retiredRoutersThatWentOnUnheardDoNotDrawTheOthersIntoTheirHistory`. `norDoTheyWhileTheAddedRoutersAreDown` is expected to fail.
+
+The extra second moved `HungDiskTest`'s slow write to the start of a segment, which syncs twice. The virtual disk then hung for two minutes where the test assumed one, so the test now waits out both.

@@ -1,0 +1,118 @@
+package io.crossvenue.replication.peer;
+
+import io.crossvenue.platform.Host;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import io.crossvenue.replication.Membership;
+import io.crossvenue.replication.Placement;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A router that was added keeps sending its placement to the earlier ones that have not linked to it, retired ones too.
+ * If those were restored with a file from before the growth, nothing else tells them that their shards have left.
+ * A notice goes one way only: routers that have gone on regardless must not draw the others into their history.
+ */
+public final class PlacementNotices {
+    static final String SERVICE = "replication/notice";
+    private static final long EVERY_NS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    /** How long a router that may have been restored listens for one. */
+    public static final long AWAITED_NS = 5 * EVERY_NS;
+
+    private final Host host;
+    private final Loop loop;
+    private final Network network;
+    private final Membership membership;
+    private final Directory directory;
+    private final CurrentPlacement placement;
+    private final Consumer<Link> tell;
+
+    /** @param tell sends the placement */
+    PlacementNotices(
+            Host host,
+            Loop loop,
+            Network network,
+            Membership membership,
+            Directory directory,
+            CurrentPlacement placement,
+            Consumer<Link> tell) {
+        this.host = host;
+        this.loop = loop;
+        this.network = network;
+        this.membership = membership;
+        this.directory = directory;
+        this.placement = placement;
+        this.tell = tell;
+    }
+
+    /** Call it on the loop. An attempt that hangs, at a machine that is still off, does not hold up the next. */
+    void start() {
+        int self = membership.self();
+        if (self < membership.founders()) {
+            return;
+        }
+        Placement now = placement.get();
+        for (int router = 0; router < self && self < now.routers().size(); router++) {
+            if (!directory.hasDialledIn(router)) {
+                FramedLink link = new FramedLink(host, loop, directory, FramedLink.PIECE_BYTES, new Sender(router));
+                link.dials(router);
+                network.connect(loop, directory.addressOf(router), link);
+            }
+        }
+        loop.schedule(EVERY_NS, this::start);
+    }
+
+    private final class Sender implements Link.Handler {
+        private final int router;
+        private @Nullable Link link;
+
+        Sender(int router) {
+            this.router = router;
+        }
+
+        @Override
+        public void opened(Link opened) {
+            link = opened;
+            opened.send(directory.hello(router, SERVICE).encode());
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            Link open = Objects.requireNonNull(link);
+            if (HelloReply.decode(frame).accepts()) {
+                tell.accept(open);
+            }
+            open.close();
+        }
+
+        @Override
+        public void closed() {}
+    }
+
+    /** The end that listens, and says nothing. */
+    static final class Receiver implements Link.Handler {
+        private final BiConsumer<Integer, byte[]> onFrame;
+        private int router;
+
+        Receiver(BiConsumer<Integer, byte[]> onFrame) {
+            this.onFrame = onFrame;
+        }
+
+        @Override
+        public void opened(Link link) {
+            router = link.router();
+        }
+
+        @Override
+        public void received(byte[] frame) {
+            onFrame.accept(router, frame);
+        }
+
+        @Override
+        public void closed() {}
+    }
+}
