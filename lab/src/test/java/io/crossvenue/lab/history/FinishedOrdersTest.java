@@ -29,8 +29,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
 class FinishedOrdersTest {
@@ -293,7 +291,6 @@ class FinishedOrdersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Only the log's writes are timed", withExceptions = MultipleFailuresError.class)
     void aLeaderWhoseArchiveHangsWhileItsLogWorksIsNotReady() {
         routers = Routers.trading(1);
         Routers.Node leader = routers.leader();
@@ -303,7 +300,25 @@ class FinishedOrdersTest {
         routers.runFor(60_000);
 
         ReplicaStatus status = leader.status();
-        assertSoftly(promise -> promise.assertThat(status.ready()).isFalse());
+        assertThat(status.ready()).isFalse();
+        assertThat(status.waitingFor()).startsWith("the disk of its finished orders");
+        assertThat(leader.leads()).isFalse();
+        trade(1);
+        leader.releaseArchive();
+        routers.awaitReady();
+    }
+
+    @Test
+    void ifEveryArchiveHangsTheLeadStaysWhereItIs() {
+        routers = Routers.trading(1);
+        routers.nodes.forEach(node -> node.archiveStalled = true);
+        trade(5);
+        long term = routers.leader().status().term();
+
+        routers.runFor(60_000);
+
+        assertThat(routers.leader().status().term()).isEqualTo(term);
+        trade(1);
     }
 
     /** Trades, and waits until the orders have left memory. */

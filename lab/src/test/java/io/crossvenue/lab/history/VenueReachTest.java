@@ -97,7 +97,7 @@ class VenueReachTest {
         routers.play(new VenueEvent.Cut(50.0));
         routers.runFor(49_000);
         assertThat(routers.leader().status().term()).isEqualTo(term + 2);
-        assertThat(contactOf(leader)).isEqualTo(new VenueContact(List.of("alder"), List.of(), List.of("alder")));
+        assertThat(contactOf(leader)).isEqualTo(new VenueContact(List.of("alder"), List.of(), List.of("alder"), false));
 
         routers.runFor(2_000);
         assertThat(routers.trade("after the cut", 100).filled()).isEqualTo(100);

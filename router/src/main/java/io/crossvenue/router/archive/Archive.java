@@ -51,6 +51,9 @@ public interface Archive {
      */
     long removedDeadlineMicros();
 
+    /** Whether its disk has finished nothing for many seconds. */
+    boolean isStalled();
+
     /** False only if no stored order has this key. It never touches the disk. */
     boolean mayHold(OrderKey key);
 

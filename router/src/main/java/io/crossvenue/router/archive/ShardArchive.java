@@ -212,6 +212,11 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
+    public boolean isStalled() {
+        return workers.isStalled();
+    }
+
+    @Override
     public boolean mayHold(OrderKey key) {
         return workers.mayHold(key);
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.ArchiveOptions;
@@ -9,21 +10,39 @@ import java.util.function.Function;
 
 /** A shard's store and its threads: one writes, and two read. Every call and callback is on the shard's loop. */
 final class StoreWorkers {
+    /** Many times what indexing or a removal takes. */
+    private static final long STALLED_NS = 10_000 * Time.MILLIS;
+
     private final Loop loop;
     private final StoreFolder folder;
     private final ArchiveOptions options;
-    private final Executor writer;
-    private final ReadQueue orderPath;
-    private final ReadQueue background;
+    private final WorkQueue writer;
+    private final WorkQueue orderPath;
+    private final WorkQueue background;
     private volatile OrderStore store;
     private boolean swapping;
 
-    private static final class ReadQueue {
+    private final class WorkQueue {
         final Executor worker;
         int waiting;
+        /** When the work at its head began. */
+        long sinceNs;
 
-        ReadQueue(Executor worker) {
+        WorkQueue(Executor worker) {
             this.worker = worker;
+        }
+
+        <T> void run(Function<? super OrderStore, T> work, Consumer<T> then) {
+            sinceNs = waiting++ == 0 ? loop.nowNs() : sinceNs;
+            StoreWorkers.this.run(worker, work, result -> {
+                waiting--;
+                sinceNs = loop.nowNs();
+                then.accept(result);
+            });
+        }
+
+        boolean isStalled() {
+            return waiting > 0 && loop.nowNs() - sinceNs >= STALLED_NS;
         }
     }
 
@@ -33,9 +52,9 @@ final class StoreWorkers {
         this.folder = folder;
         this.options = options;
         store = folder.open(hasPeers);
-        writer = folder.newWorker("archive-write-" + shard);
-        orderPath = new ReadQueue(folder.newWorker("archive-check-" + shard));
-        background = new ReadQueue(folder.newWorker("archive-read-" + shard));
+        writer = new WorkQueue(folder.newWorker("archive-write-" + shard));
+        orderPath = new WorkQueue(folder.newWorker("archive-check-" + shard));
+        background = new WorkQueue(folder.newWorker("archive-read-" + shard));
     }
 
     ArchivePosition position() {
@@ -50,27 +69,28 @@ final class StoreWorkers {
         return swapping || store.mayHold(key);
     }
 
+    /** Whether a write, or a read that an order waits for, has been under way for so long that it may never finish. */
+    boolean isStalled() {
+        return writer.isStalled() || orderPath.isStalled();
+    }
+
     <T> void write(Function<OrderStore, T> work, Consumer<T> then) {
-        run(writer, work, then);
+        writer.run(work, then);
     }
 
     /** Returns false, and does nothing, if too many are waiting or the store is being replaced. */
     <T> boolean read(Archive.Urgency urgency, Function<? super OrderStore, T> read, Consumer<T> then) {
-        ReadQueue queue = urgency == Archive.Urgency.ORDER_PATH ? orderPath : background;
+        WorkQueue queue = urgency == Archive.Urgency.ORDER_PATH ? orderPath : background;
         if (swapping || queue.waiting >= options.readsMax()) {
             return false;
         }
-        queue.waiting++;
-        run(queue.worker, read, result -> {
-            queue.waiting--;
-            then.accept(result);
-        });
+        queue.run(read, then);
         return true;
     }
 
     /** A peer has one question open on a link, so these need no bound of their own. */
     <T> void readForPeer(Function<OrderStore, T> read, Consumer<T> then) {
-        run(swapping ? writer : background.worker, read, then);
+        run(swapping ? writer.worker : background.worker, read, then);
     }
 
     /** Replaces the store by its own past at this version, or else by an empty one. Nothing may be written meanwhile. */
@@ -84,7 +104,7 @@ final class StoreWorkers {
             store.close();
             store = folder.openNext();
         };
-        after(writer, prepare, () -> {
+        after(writer.worker, prepare, () -> {
             swapping = true;
             // No read may be under way when the store closes.
             after(
@@ -93,7 +113,7 @@ final class StoreWorkers {
                     () -> after(
                             background.worker,
                             () -> {},
-                            () -> after(writer, swap, () -> {
+                            () -> after(writer.worker, swap, () -> {
                                 swapping = false;
                                 then.run();
                             })));

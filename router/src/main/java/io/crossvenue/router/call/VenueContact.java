@@ -8,9 +8,10 @@ import java.util.List;
  * @param venues those whose feeds it has just heard
  * @param loggedOn those at which it leads, has logged on, and has not failed since
  * @param failed those to which it could not log on when it last led
+ * @param archiveStalled it cannot reach its finished orders
  */
-public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed) {
-    public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of());
+public record VenueContact(List<String> venues, List<String> loggedOn, List<String> failed, boolean archiveStalled) {
+    public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of(), false);
 
     /** More than a cluster has venues. */
     private static final int RANK = 1 << 10;
@@ -23,9 +24,13 @@ public record VenueContact(List<String> venues, List<String> loggedOn, List<Stri
         return usable() > 0;
     }
 
-    /** Higher is better. A logon that failed may work by now, so not hearing the venue's feed is worse. */
+    /**
+     * Higher is better. A logon that failed may work by now, so not hearing the venue's feed is worse.
+     * A stalled archive is worse than any contact that lets a replica trade.
+     */
     public int fitness() {
-        return (usable() * RANK + venues.size()) * RANK - failed.size();
+        int sound = canTrade() && !archiveStalled ? 1 : 0;
+        return ((sound * RANK + usable()) * RANK + venues.size()) * RANK - failed.size();
     }
 
     private int usable() {

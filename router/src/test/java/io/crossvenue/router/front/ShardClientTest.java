@@ -295,7 +295,7 @@ class ShardClientTest {
                         leadingTerm,
                         version,
                         status,
-                        new VenueContact(venues, List.of(), List.of()),
+                        new VenueContact(venues, List.of(), List.of(), false),
                         DeskVersion.NONE,
                         false,
                         List.of()));

@@ -44,6 +44,8 @@ public final class VenueReach {
     public interface Listener {
         Logons logons();
 
+        boolean archiveStalled();
+
         void contactChanged();
 
         /** Called on every check for as long as another replica has clearly better contact. */
@@ -94,7 +96,7 @@ public final class VenueReach {
                 (logon.failed() ? failed : loggedOn).add(logon.venue);
             }
         }
-        VenueContact now = new VenueContact(List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed));
+        VenueContact now = new VenueContact(List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed), listener.archiveStalled());
         if (!now.equals(own)) {
             own = now;
             listener.contactChanged();

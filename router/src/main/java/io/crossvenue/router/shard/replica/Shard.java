@@ -223,7 +223,10 @@ public final class Shard implements StateMachine {
         if (gap != null) {
             return gap.waitingFor(context.settings().membership().self());
         }
-        return archive.agreesWithLog() ? unableToLead() : "its finished orders to be checked against the log";
+        if (!archive.agreesWithLog()) {
+            return "its finished orders to be checked against the log";
+        }
+        return archive.isStalled() ? "the disk of its finished orders, which has not answered for seconds" : unableToLead();
     }
 
     @Override
@@ -420,6 +423,11 @@ public final class Shard implements StateMachine {
         }
 
         @Override
+        public boolean archiveStalled() {
+            return archive.isStalled();
+        }
+
+        @Override
         public void contactChanged() {
             fronts.announce();
         }
@@ -427,7 +435,7 @@ public final class Shard implements StateMachine {
         @Override
         public void outdone() {
             if (replica.handOverToFitter()) {
-                LOG.warn("Shard {}: handing over to a router with better contact with the venues", ids.shard());
+                LOG.warn("Shard {}: handing over to a router with better contact with the venues, or with its archive", ids.shard());
                 context.host().count(RouterEvent.VENUES_OUT_OF_REACH);
             }
         }
