@@ -7,7 +7,7 @@ Model-run testers read these in the code, or saw them once.
 | A restore does not wait for a venue that the leader's file lacks | Mended: [the desk's venues count too](waiting-for-every-venue.md). It has no test of its own. |
 | `vouch 1 --without 1` accepts a loss, and a vouch never lapses | [Mended](bug-a15-vouch-and-an-empty-peer.md). |
 | A replica that diverged keeps its archive | In part. The archive is [checked again](one-history.md) after its recovery, but only by an order's version, number and time. |
-| After a loss, a submit that was first sent later gets 504 past its `enterBy`, not 410 | Not mended. It is byte for byte the repeat of a forgotten one, and 504 is never untrue. |
+| After a loss, a submit that was first sent later gets 504 past its `enterBy`, not 410 | [Mended](bug-a20-late-submit-after-a-loss.md). |
 | A snapshot and log of over 1 GiB cannot be fetched | Not looked into. |
 | After a waiver, a child's id may be used again at another venue | Not looked into. |
 | With a shared `names` entry, a vouch may reach the wrong router | Not looked into. |

@@ -46,7 +46,7 @@ public class Refusal extends RuntimeException {
         OUTCOME_UNKNOWN,
         /** A submit's {@code enterBy} has passed. No copy of it has become an order, and none ever will. */
         NEVER_ENTERED,
-        /** A submit's {@code enterBy} passed so long ago that its order, if it made one, may no longer be kept. */
+        /** No order can come of this submit now, but one that it made may have been lost, or removed for its age. */
         FORGOTTEN
     }
 }

@@ -227,7 +227,9 @@ class MoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Nothing tells this from a restore of the whole cluster", withExceptions = MultipleFailuresError.class)
+    @ExpectedToFail(
+            value = "Nothing tells this from a restore of the whole cluster",
+            withExceptions = MultipleFailuresError.class)
     void norDoTheyWhileTheAddedRoutersAreDown() {
         Cluster grown = grownAwayFromRestoredRouters();
         IntStream.range(3, 6).forEach(router -> grown.machine(router).powerOff());

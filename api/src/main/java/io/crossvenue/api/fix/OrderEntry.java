@@ -113,9 +113,7 @@ final class OrderEntry {
             if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
                 reject(stale(terms));
             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
-                String why =
-                        "stale: it was first sent so long ago that its order, if it had one, may no longer be kept";
-                rejectMessage(Answers.NOT_ACCEPTED, new Refusal(refusal.kind(), why));
+                rejectMessage(Answers.NOT_ACCEPTED, refusal);
             } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
                 keepTrying(terms);
             } else if (ClusterRequests.passing(refusal)) {

@@ -155,7 +155,7 @@ final class LedgerFront implements Front {
 
     /** An order of Alice's that came by another way. */
     void enter(String clientOrderId, Terms terms) {
-        apply(new Command.Submit(new OrderKey("alice", "RAIN", clientOrderId), terms, CHECKED, Arrival.UNSEEN));
+        apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms));
     }
 
     void route(String clientOrderId, String venue, int price, long size) {
@@ -190,6 +190,11 @@ final class LedgerFront implements Front {
 
     boolean apply(Command command) {
         return ledger.apply(command, clockMicros());
+    }
+
+    /** Its order gets an id that is short enough to write out, such as K001. */
+    private static Command untagged(OrderKey key, Terms terms) {
+        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false);
     }
 
     private void publish(Order order) {
@@ -292,7 +297,7 @@ final class LedgerFront implements Front {
         submitted.putIfAbsent(key.clientOrderId(), terms);
         return change(() -> {
             apply(new Command.AdvanceClock(loop.wallMicros()));
-            boolean changed = apply(new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN));
+            boolean changed = apply(untagged(key, terms));
             Order order = ledger.orders().byKey(key);
             if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {
                 throw new Refusal(Refusal.Kind.CONFLICT, "clientOrderId is already used, with other terms");

@@ -131,7 +131,7 @@ public final class ByteReader {
         return value;
     }
 
-    static void require(boolean holds, String otherwise) {
+    public static void require(boolean holds, String otherwise) {
         if (!holds) {
             throw new EncodingException(otherwise);
         }

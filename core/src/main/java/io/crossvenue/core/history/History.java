@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import org.jspecify.annotations.Nullable;
 
 /** What may be read of a ledger's {@link HistoryIntegrity}. Only commands change it. */
@@ -31,6 +32,15 @@ public interface History {
 
     /** When a loss was last declared, or 0. */
     long lastLossMicros();
+
+    /** The id of the lost order that had this key, if a venue has named it. */
+    @Nullable
+    String forgottenOrder(OrderKey key);
+
+    boolean anyForgotten();
+
+    /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */
+    long unnamedThroughMicros();
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
     String loss();

@@ -12,8 +12,10 @@ import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +45,12 @@ public final class HistoryIntegrity implements History {
     private long archiveLostThrough;
     private @Nullable Note loss;
     private boolean mayBePull;
+    private ForgottenOrders forgotten;
+    private long unnamedMicros;
 
     /** The rest of the ledger. */
     public interface Owner {
-        int shard();
+        OrderIds ids();
 
         Desk desk();
 
@@ -74,6 +78,8 @@ public final class HistoryIntegrity implements History {
         loss = state.loss();
         mayBePull = state.mayBePull();
         lastLossMicros = state.lastLossMicros();
+        forgotten = ForgottenOrders.of(state.forgotten());
+        unnamedMicros = state.unnamedMicros();
         state.cancels().forEach(this::remember);
     }
 
@@ -89,7 +95,9 @@ public final class HistoryIntegrity implements History {
                 cancels.values().stream().flatMap(List::stream).toList(),
                 archiveLostThrough,
                 lastLossMicros,
-                mayBePull);
+                mayBePull,
+                forgotten,
+                unnamedMicros);
     }
 
     @Override
@@ -115,6 +123,22 @@ public final class HistoryIntegrity implements History {
     @Override
     public long lastLossMicros() {
         return loss != null && mayBePull ? loss.atMicros() : lastLossMicros;
+    }
+
+    @Override
+    public @Nullable String forgottenOrder(OrderKey key) {
+        long number = anyForgotten() ? forgotten.numberOf(OrderIds.tagOf(key)) : 0;
+        return number == 0 ? null : ledger.ids().of(number, key);
+    }
+
+    @Override
+    public boolean anyForgotten() {
+        return !forgotten.isEmpty();
+    }
+
+    @Override
+    public long unnamedThroughMicros() {
+        return restart.unchecked().isEmpty() ? Math.min(lastLossMicros(), unnamedMicros) : lastLossMicros();
     }
 
     @Override
@@ -299,20 +323,71 @@ public final class HistoryIntegrity implements History {
     }
 
     private void stopTrading(String why, long atMicros) {
-        loss = new Note(atMicros, "shard " + ledger.shard(), why + whatMayBeMissing());
+        loss = new Note(atMicros, "shard " + ledger.ids().shard(), why + whatMayBeMissing());
         ledger.alert(loss);
         ledger.stopOpenOrders(loss.by(), atMicros);
         ledger.rulesChanged();
     }
 
-    public boolean archiveLost(long through, long atMicros) {
+    public boolean nameForgotten(List<String> orderIds, long atMicros) {
+        OrderIds ids = ledger.ids();
+        SortedMap<Long, Long> news = new TreeMap<>();
+        boolean untagged = false;
+        for (String id : orderIds) {
+            long tag = ids.tag(id);
+            if (tag < 0) {
+                untagged = true;
+            } else if (forgotten.numberOf(tag) == 0) {
+                news.put(tag, ids.number(id));
+            }
+        }
+        if (!news.isEmpty()) {
+            forgotten = forgotten.plus(news);
+        }
+        boolean full = forgotten.orders() > ForgottenOrders.ORDERS_MAX;
+        if (full) {
+            forgotten = forgotten.withoutTheOldest();
+        }
+        return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
+    }
+
+    public boolean unnamed(long atMicros) {
+        boolean later = atMicros > unnamedMicros;
+        unnamedMicros = Math.max(unnamedMicros, atMicros);
+        return later;
+    }
+
+    public void earlierLossesAreUnnamed() {
+        unnamed(lastLossMicros);
+    }
+
+    public boolean dropForgotten() {
+        if (!anyForgotten()) {
+            return false;
+        }
+        forgotten = ForgottenOrders.NONE;
+        earlierLossesAreUnnamed();
+        return true;
+    }
+
+    /** The lost orders are from before the checkpoints, so only whole lists can name them. */
+    private void listAgain(List<String> venues, long atMicros) {
+        venues.forEach(venue -> checkpoints.put(venue, new Checkpoint(venue, 0, lists(venue))));
+        moveOn(new Restart(restart.serial(), atMicros, 0, ledger.lastNumber(), venues, List.of(), true, false));
+    }
+
+    public boolean archiveLost(long through, @Nullable List<String> venues, long atMicros) {
         if (through <= archiveLostThrough) {
             return false;
         }
         archiveLostThrough = through;
-        String evidence = "some finished orders are in no archive, so repeating their submits would trade again,"
-                + " and position limits do not count them";
-        return lost(0, 0, evidence, atMicros);
+        String repeats = venues == null ? " repeating their submits would trade again, and" : "";
+        String evidence = "some finished orders are in no archive, so" + repeats + " position limits do not count them";
+        lost(0, 0, evidence, atMicros);
+        if (venues != null) {
+            listAgain(venues, atMicros);
+        }
+        return true;
     }
 
     private String whatMayBeMissing() {

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param archiveLostThrough the version at which the last declared loss of finished orders ends
  * @param lastLossMicros when a loss was last declared, or 0
  * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
+ * @param forgotten see {@link ForgottenOrders}
+ * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
  */
 public record HistoryState(
         long beganMicros,
@@ -32,9 +34,15 @@ public record HistoryState(
         List<String> cancels,
         long archiveLostThrough,
         long lastLossMicros,
-        boolean mayBePull) {
+        boolean mayBePull,
+        List<Long> forgotten,
+        long unnamedMicros) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false);
+            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0);
+
+    public HistoryState {
+        forgotten = Objects.requireNonNullElse(forgotten, List.of());
+    }
 
     /** The log accounts for every child that reached the venue by this time on its clock, after so many lists. */
     public record Checkpoint(String venue, long throughMicros, long lists) {}

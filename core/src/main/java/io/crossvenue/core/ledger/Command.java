@@ -31,11 +31,12 @@ public sealed interface Command {
      * A new parent.
      *
      * @param keepsTimeline false in older logs, whose orders must come out the same from a replay as from a snapshot
+     * @param tagged its id carries the tag of its key; false in older logs
      */
-    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, boolean keepsTimeline)
+    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, boolean keepsTimeline, boolean tagged)
             implements Command {
         public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) {
-            this(key, terms, checked, arrival, true);
+            this(key, terms, checked, arrival, true, true);
         }
     }
 
@@ -236,8 +237,21 @@ public sealed interface Command {
     /** As {@link HistoryLost}, for a cancel that the log lacks. It is taken back if a pull turns out to have made it. */
     record UnloggedCancel(String venue, String childId) implements Command, OfHistory {}
 
-    /** No archive has some finished orders through this version. The first time, that counts as {@link HistoryLost}. */
-    record ArchiveLost(long through) implements Command, OfHistory {}
+    /**
+     * No archive has some finished orders through this version. The first time, that counts as {@link HistoryLost}.
+     *
+     * @param venues the shard is closed until they have listed all their children again; null in older logs
+     */
+    record ArchiveLost(long through, @Nullable List<String> venues) implements Command, OfHistory {}
+
+    /** A venue has children of these orders that the log lacks, so their submits must not be taken again. */
+    record NameForgotten(List<String> orderIds) implements Command, OfHistory {}
+
+    /** A venue cannot list its children, or some are too many to read, so a lost order may go unnamed. */
+    record Unlisted() implements Command, OfHistory {}
+
+    /** The forgotten orders are older than orders are kept. */
+    record DropForgotten() implements Command, OfHistory {}
 
     /**
      * What the archive said of a request.

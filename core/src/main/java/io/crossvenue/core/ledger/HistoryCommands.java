@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderIds;
 
 /** Joins a ledger to its {@link HistoryIntegrity}, which knows neither the ledger nor its commands. */
 record HistoryCommands(Ledger ledger) implements HistoryIntegrity.Owner {
@@ -15,7 +16,13 @@ record HistoryCommands(Ledger ledger) implements HistoryIntegrity.Owner {
             return history.restarted(
                     start.serial(), start.lastEntryMicros(), start.venues(), start.closed(), start.copied(), atMicros);
         } else if (command instanceof Command.ArchiveLost archive) {
-            return history.archiveLost(archive.through(), atMicros);
+            return history.archiveLost(archive.through(), archive.venues(), atMicros);
+        } else if (command instanceof Command.NameForgotten forgotten) {
+            return history.nameForgotten(forgotten.orderIds(), atMicros);
+        } else if (command instanceof Command.Unlisted) {
+            return history.unnamed(atMicros);
+        } else if (command instanceof Command.DropForgotten) {
+            return history.dropForgotten();
         } else if (command instanceof Command.Listed listed) {
             return history.listed(listed.venue(), listed.throughMicros());
         } else if (command instanceof Command.Reopened) {
@@ -30,8 +37,8 @@ record HistoryCommands(Ledger ledger) implements HistoryIntegrity.Owner {
     }
 
     @Override
-    public int shard() {
-        return ledger.ids().shard();
+    public OrderIds ids() {
+        return ledger.ids();
     }
 
     @Override

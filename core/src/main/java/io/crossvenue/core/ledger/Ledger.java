@@ -382,6 +382,9 @@ public final class Ledger {
             return sweeper.slice(slice);
         } else if (command instanceof Command.AdoptRules adopt) {
             boolean newer = !rules.atLeast(adopt.rules());
+            if (newer && rules == LedgerRules.UP_TO_0_3) {
+                history.earlierLossesAreUnnamed();
+            }
             rules = newer ? adopt.rules() : rules;
             return newer;
         } else if (command instanceof Command.SweepKills sweep) {
@@ -460,7 +463,7 @@ public final class Ledger {
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;
         put(new Order(
-                ids.of(number),
+                submit.tagged() ? ids.of(number, key) : ids.of(number),
                 number,
                 SharedNames.of(desk(), key),
                 terms,

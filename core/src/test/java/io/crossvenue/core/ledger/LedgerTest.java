@@ -61,7 +61,8 @@ class LedgerTest {
     }
 
     private static Command submit(long checkedThrough) {
-        return new Command.Submit(KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN);
+        return new Command.Submit(
+                KEY, BUY, new Command.Checked(checkedThrough, Holding.NONE), Arrival.UNSEEN, true, false);
     }
 
     static Command route(int price, long size) {

@@ -47,6 +47,7 @@ class SpentIdsTest {
                         first.terms(),
                         new Command.Checked(0, Holding.NONE),
                         first.arrival(),
+                        false,
                         false),
                 0);
         ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);

@@ -5,7 +5,6 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -108,6 +107,8 @@ class FinishedOrdersTest {
         routers.awaitReady();
         assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                .hasMessageContaining("which the cluster has lost");
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("new"), buy(1))))
                 .hasMessageContaining("kill switch");
         assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("in no archive");
         assertThat(routers.childrenAtVenue()).isEqualTo(40);

@@ -3,27 +3,30 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.virtual.Storage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** The venues remember children that a cluster has forgotten, so no id may be given out again. */
+/** The venues remember children that a cluster has forgotten, so no id may be given out again, and no submit taken again. */
 class LostHistoryTest {
-    private final Routers routers = Routers.trading(1);
+    private Routers routers = Routers.trading(1);
 
     @Test
     void aClusterRestoredFromBackupsGivesOutNoIdAgain() {
@@ -61,9 +64,6 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only an enterBy within 10 minutes of the loss counts as one that may have been lost",
-            withExceptions = MultipleFailuresError.class)
     void aForgottenOrderWithADistantEnterByIsNotSaidNeverToHaveEntered() {
         Terms terms = enterWithin(Duration.ofMinutes(20));
         tradeAndForget(terms);
@@ -76,9 +76,6 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "For 10 minutes after a loss, every late submit counts as one that may have been lost",
-            withExceptions = MultipleFailuresError.class)
     void aLateSubmitThatWasDecidedAfterALossIsToldThatItNeverEntered() {
         tradeAndForget(buy(7));
         routers.nodes.forEach(node -> node.host.skewClock(0));
@@ -94,9 +91,6 @@ class LostHistoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A venue's list names a forgotten child, but not its order's key",
-            withExceptions = MultipleFailuresError.class)
     void aRepeatOfAForgottenOrderWithNoEnterByDoesNotTradeAgain() {
         Terms terms = buy(7);
         tradeAndForget(terms);
@@ -106,6 +100,93 @@ class LostHistoryTest {
         routers.runFor(1_000);
 
         assertSoftly(promise -> promise.assertThat(routers.childrenAtVenue()).isOne());
+    }
+
+    @Test
+    void aForgottenOrderIsNamedByEveryLaterLeaderAndAfterASecondRestore() {
+        List<Storage.Image> backups = backUp();
+        Order forgotten = routers.rest("forgotten");
+        restore(backups);
+        acceptTheLoss();
+        IntStream.range(0, 30).forEach(i -> routers.trade("past a snapshot " + i, 1));
+        routers.runFor(30_000);
+        List<Storage.Image> later = backUp();
+        routers.trade("forgotten later", 1);
+
+        restore(later);
+        acceptTheLoss();
+
+        assertThatThrownBy(() -> routers.rest("forgotten")).hasMessageContaining(forgotten.id());
+        assertThat(submit("forgotten later", buy(1))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("forgotten"), buy(1), 1))))
+                .isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isEqualTo(32);
+    }
+
+    @Test
+    void ofTooManyForgottenOrdersTheNewestAreNamedAndNoneIsDenied() {
+        routers = Routers.withArchive(1, ArchiveOptions.DEFAULT.withForgottenListedMax(100));
+        List<Storage.Image> backups = backUp();
+        Terms terms = enterWithin(Duration.ofMinutes(1));
+        for (int i = 0; i < 1_000; i++) {
+            OrderKey key = key("o" + i);
+            routers.ask(front -> front.submit(key, terms));
+            routers.runFor(20);
+        }
+        restore(backups);
+        routers.runFor(60_000);
+        acceptTheLoss();
+
+        assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7);
+    }
+
+    @Test
+    void anOrderThatEveryArchiveHasLostDoesNotTradeAgain() {
+        routers.trade("forgotten", 7);
+        routers.runFor(60_000);
+        IntStream.range(0, 30).forEach(i -> routers.trade("past a snapshot " + i, 1));
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
+            node.start();
+        }
+        routers.runFor(5_000);
+        routers.nodes.get(1).router.vouchWithout(1);
+        routers.awaitReady();
+        acceptTheLoss();
+
+        assertThat(submit("forgotten", buy(7))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+    }
+
+    @Test
+    void aForgottenOrdersIdIsFreeOnceOrdersOfItsAgeAreNoLongerKept() {
+        routers = Routers.keepingOrdersFor(1, 120_000);
+        Terms terms = enterWithin(Duration.ofSeconds(50));
+        tradeAndForget(terms);
+        routers.runFor(110_000);
+        assertThat(submit("forgotten", buy(7))).isEqualTo(Kind.FORGOTTEN);
+        routers.runFor(20_000);
+
+        routers.restartKeepingOrdersFor(1_000_000);
+
+        assertThat(submit("forgotten", terms)).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.trade("forgotten", 7).filled()).isEqualTo(7);
+    }
+
+    @Test
+    void anIdWithAnotherTagNamesNoOrder() {
+        String id = routers.trade("kept", 1).id();
+        OrderRef mistyped = new OrderRef.ById(id.substring(0, id.length() - 1) + (id.endsWith("A") ? "B" : "A"));
+
+        assertThat(routers.refusal(routers.leader().send(front -> front.order(Routers.ANN, mistyped))))
+                .isEqualTo(Kind.NOT_FOUND);
+    }
+
+    private Kind submit(String id, Terms terms) {
+        return routers.refusal(routers.leader().send(front -> front.submit(key(id), terms)));
     }
 
     private Terms enterWithin(Duration time) {

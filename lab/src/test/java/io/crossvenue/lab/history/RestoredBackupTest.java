@@ -98,7 +98,7 @@ class RestoredBackupTest {
 
         assertThat(routers.refusal(
                         routers.leader().send(front -> front.submit(Routers.key("forgotten"), Routers.buy(7)))))
-                .isEqualTo(Refusal.Kind.NOT_ALLOWED);
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(routers.childrenAtVenue()).isEqualTo(1);
     }
 

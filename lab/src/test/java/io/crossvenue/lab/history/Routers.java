@@ -109,7 +109,11 @@ final class Routers {
     }
 
     static Routers keepingOrdersFor(long seed, long retentionMillis) {
-        return trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis), 1, 3);
+        return withArchive(seed, ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis));
+    }
+
+    static Routers withArchive(long seed, ArchiveOptions archive) {
+        return trading(seed, Finality.ORDERED, archive, 1, 3);
     }
 
     /** The desk then has a second contract, {@link #onAnotherShard}, which no venue lists. */

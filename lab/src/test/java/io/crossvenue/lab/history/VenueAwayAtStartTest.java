@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
@@ -23,10 +24,13 @@ import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Every router starts with no witness while alder is away, and birch is there. */
 class VenueAwayAtStartTest {
@@ -137,6 +141,43 @@ class VenueAwayAtStartTest {
         assertThat(routers.trade("new", 7).children().get(0).venue()).isEqualTo("alder");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterALossNoOrderThatAWaivedVenueMayHoldIsDenied(boolean away) {
+        backUp();
+        Terms timed = Routers.buy(7).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 30_000_000));
+        routers.ask(front -> front.submit(Routers.key("forgotten"), timed));
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        if (away) {
+            routers.play(new VenueEvent.Cut(600.0));
+        }
+        adapter.cannotList = !away;
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.await(() -> !health().lostHistory().isEmpty());
+        routers.runFor(40_000);
+
+        assertThat(routers.refusal(routers.nodes.get(0).send(front -> front.submit(Routers.key("forgotten"), timed))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the lost log knew the order's key", withExceptions = MultipleFailuresError.class)
+    void anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain() {
+        adapter.cannotList = true;
+        forgetATradeAtAlder();
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(500);
+
+        CompletableFuture<?> repeat =
+                routers.leader().send(front -> front.submit(Routers.key("forgotten"), Routers.buy(7)));
+        routers.await(repeat::isDone);
+        routers.runFor(1_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.childrenAtVenue()).isOne());
+    }
+
     @Test
     void theFoldersThatInitMadeWaitTooAndUseNoIdAgain() {
         // A term that begins in an older cluster than the restored one will be.
@@ -172,7 +213,7 @@ class VenueAwayAtStartTest {
         routers.await(() -> !health().lostHistory().isEmpty());
         routers.awaitReady();
 
-        assertThat(repeat()).isEqualTo(Refusal.Kind.NOT_ALLOWED);
+        assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(routers.birch.stats().orders()).isZero();
     }
 

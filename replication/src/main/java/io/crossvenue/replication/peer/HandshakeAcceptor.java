@@ -66,7 +66,8 @@ final class HandshakeAcceptor {
                 handshakes--;
                 FramedLink moved = new FramedLink(
                         host, service.loop(), directory, FramedLink.PIECE_BYTES, new Arrival(service, helloReply));
-                moved.establish(hello.from(), directory.isKnown(hello.from()) ? directory.addressOf(hello.from()) : null);
+                moved.establish(
+                        hello.from(), directory.isKnown(hello.from()) ? directory.addressOf(hello.from()) : null);
                 link.moveTo(service.loop(), moved);
             }
         }

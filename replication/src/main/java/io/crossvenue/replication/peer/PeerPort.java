@@ -57,8 +57,8 @@ public final class PeerPort implements Peers {
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
-        portLoop.execute(
-                new PlacementNotices(host, portLoop, network, membership, directory, placement, onPresenceOpened)::start);
+        portLoop.execute(new PlacementNotices(
+                host, portLoop, network, membership, directory, placement, onPresenceOpened)::start);
     }
 
     /** A router that is in the configuration may have been added since this one last heard. */

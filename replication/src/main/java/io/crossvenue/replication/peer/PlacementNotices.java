@@ -5,10 +5,10 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

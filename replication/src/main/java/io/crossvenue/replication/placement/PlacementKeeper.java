@@ -75,8 +75,8 @@ public final class PlacementKeeper {
 
     /** Starts shard 0's replica on a state machine that keeps the placement too. */
     public <T extends Replica> T join(Loop shardLoop, StateMachine machine, Function<StateMachine, T> start) {
-        PlacementLog log =
-                new PlacementLog(machine, () -> clock.getAsLong(), this::current, decided -> loop.execute(() -> hear(decided)));
+        PlacementLog log = new PlacementLog(
+                machine, () -> clock.getAsLong(), this::current, decided -> loop.execute(() -> hear(decided)));
         T replica = start.apply(log);
         log.runOn(replica);
         proposer = revision -> shardLoop.execute(() -> log.propose(revision));

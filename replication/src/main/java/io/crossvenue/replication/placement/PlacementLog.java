@@ -28,7 +28,8 @@ public final class PlacementLog implements StateMachine {
     private long leadingTerm;
     private long proposedBase = -1;
 
-    PlacementLog(StateMachine machine, LongSupplier wallMicros, Supplier<Placement> stored, Consumer<Placement> onDecided) {
+    PlacementLog(
+            StateMachine machine, LongSupplier wallMicros, Supplier<Placement> stored, Consumer<Placement> onDecided) {
         this.machine = machine;
         this.wallMicros = wallMicros;
         this.stored = stored;

@@ -9,7 +9,6 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.placement.MoveReport.Stage;
-import io.crossvenue.virtual.World;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IntSummaryStatistics;
@@ -219,11 +218,7 @@ class PlacementTest {
             @Override
             public void stopLeading() {}
         };
-        return new PlacementLog(
-                machine,
-                () -> 0,
-                () -> first(3, 1),
-                placement -> decided.add(placement.version()));
+        return new PlacementLog(machine, () -> 0, () -> first(3, 1), placement -> decided.add(placement.version()));
     }
 
     private static Placement first(int routers, int shards) {

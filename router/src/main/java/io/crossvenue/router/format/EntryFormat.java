@@ -10,7 +10,10 @@ import io.crossvenue.core.format.SessionFormat;
 import io.crossvenue.core.format.StoredCodes;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
 
 /** The binary form of a log entry. Frequent commands have a stored code and a form of their own. Any other is {@link Cbor}. */
 public final class EntryFormat {
@@ -29,6 +32,10 @@ public final class EntryFormat {
     private static final int MARK_UNANSWERED = 12;
     private static final int SAVE_SESSIONS = 13;
     private static final int DATED_AMEND = 14;
+
+    // The bits of a submit's flags.
+    private static final int KEEPS_TIMELINE = 1;
+    private static final int TAGGED = 2;
 
     private EntryFormat() {}
 
@@ -54,7 +61,7 @@ public final class EntryFormat {
             RequestFormat.terms(out, submit.terms());
             checked(out, submit.checked());
             RequestFormat.arrival(out, submit.arrival());
-            out.flag(submit.keepsTimeline());
+            out.code((submit.keepsTimeline() ? KEEPS_TIMELINE : 0) | (submit.tagged() ? TAGGED : 0));
         } else if (command instanceof Command.StopOrder stop) {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
@@ -100,13 +107,7 @@ public final class EntryFormat {
                         in.intNumber(),
                         in.text());
             case ROUTE -> new Command.Route(in.number(), ChildFormat.intent(in, atMicros));
-            case SUBMIT ->
-                new Command.Submit(
-                        RequestFormat.key(in),
-                        RequestFormat.terms(in),
-                        checked(in),
-                        RequestFormat.arrival(in),
-                        in.flag());
+            case SUBMIT -> submit(in);
             case STOP_ORDER ->
                 new Command.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
             case AMEND -> amend(in, ChangeDate.NONE);
@@ -126,6 +127,16 @@ public final class EntryFormat {
 
     private static Command amend(ByteReader in, ChangeDate date) {
         return new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text(), date);
+    }
+
+    private static Command submit(ByteReader in) {
+        OrderKey key = RequestFormat.key(in);
+        Terms terms = RequestFormat.terms(in);
+        Command.Checked checked = checked(in);
+        Arrival arrival = RequestFormat.arrival(in);
+        int flags = in.code();
+        ByteReader.require(flags <= (KEEPS_TIMELINE | TAGGED), "a submit has an unknown flag");
+        return new Command.Submit(key, terms, checked, arrival, (flags & KEEPS_TIMELINE) != 0, (flags & TAGGED) != 0);
     }
 
     private static void checked(ByteWriter out, Command.Checked checked) {

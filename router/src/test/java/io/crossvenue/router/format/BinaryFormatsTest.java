@@ -51,7 +51,7 @@ class BinaryFormatsTest {
     private static final CommandBatch ENTRY = new CommandBatch(
             AT,
             List.of(
-                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL),
+                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false),
                     new Command.Route(1, INTENT),
                     new Command.Report(1, "K001-1", ChildState.FILLED, 60, List.of(FILL), 0, ""),
                     new Command.StopOrder(1, Stop.TRADER, "ann", "c1"),

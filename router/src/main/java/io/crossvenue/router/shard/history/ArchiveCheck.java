@@ -1,7 +1,6 @@
 package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.archive.Gap;
@@ -16,26 +15,14 @@ public final class ArchiveCheck {
 
     private ArchiveCheck() {}
 
-    public static void start(LeaderTerm term, Archive archive, Replica replica) {
-        declareLoss(term, archive);
+    public static void start(LeaderTerm term, Archive archive, Replica replica, HistoryCheck history) {
+        history.archiveLost(archive.lostThrough());
         term.after(EVERY_NS, () -> {
             Gap gap = archive.gap(term.leader.ahead().evictedThrough());
             if (gap != null && gap.copying()) {
                 replica.handOver();
             }
-            start(term, archive, replica);
+            start(term, archive, replica, history);
         });
-    }
-
-    /** The ledger ignores a loss that it already knows of. */
-    public static void declareLoss(LeaderTerm term, Archive archive) {
-        if (archive.lostThrough() > 0 && term.leader.propose(new Command.ArchiveLost(archive.lostThrough()))) {
-            // The gap may have held the corrections of orders whose earlier versions are kept.
-            term.leader
-                    .ahead()
-                    .desk()
-                    .venues()
-                    .forEach(venue -> term.leader.propose(new Command.CorrectionsRead(venue.name(), 0)));
-        }
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.history;
 
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
@@ -31,7 +32,7 @@ final class ForeignChildren {
 
     void page(List<ListedChild> children) {
         for (ListedChild child : children) {
-            if (child.open() && !child.childId().startsWith(cluster)) {
+            if (child.open() && !OrderIds.isOfCluster(cluster, child.childId())) {
                 listed.put(child.childId(), child);
             }
         }

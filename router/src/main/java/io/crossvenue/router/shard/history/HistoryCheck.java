@@ -51,6 +51,23 @@ public final class HistoryCheck {
                 term.leader.propose(new Command.Restarted(warning.serial(), lastEntryMicros, venues(), true, false));
             }
         }
+        awaitLists();
+    }
+
+    /** The ledger ignores a loss that it already knows of. */
+    public void archiveLost(long through) {
+        if (through > 0 && term.leader.propose(new Command.ArchiveLost(through, venues()))) {
+            // The gap may have held the corrections of orders whose earlier versions are kept.
+            term.leader
+                    .ahead()
+                    .desk()
+                    .venues()
+                    .forEach(venue -> term.leader.propose(new Command.CorrectionsRead(venue.name(), 0)));
+            awaitLists();
+        }
+    }
+
+    private void awaitLists() {
         audits.values().forEach(VenueAudit::start);
         rulesChanged();
         reopening.start();
@@ -72,11 +89,7 @@ public final class HistoryCheck {
             String name = venue.terms().name();
             if (committed.desk().venue(name) != null && !audits.containsKey(name)) {
                 VenueAudit audit = new VenueAudit(
-                        context.host(),
-                        term,
-                        lookup,
-                        name,
-                        context.settings().archive().retentionMillis());
+                        context.host(), term, lookup, name, context.settings().archive());
                 audits.put(name, audit);
                 audit.start();
             }

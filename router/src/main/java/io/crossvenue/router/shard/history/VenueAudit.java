@@ -14,6 +14,7 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
+import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -55,6 +56,7 @@ final class VenueAudit implements MassStatus.Reader {
     private final String venue;
     private final Gateway gateway;
     private final long keptMicros;
+    private final int forgottenListedMax;
     private final long lastNumberBeforeTerm;
     private final UnknownChildren unknown = UnknownChildren.forgotten();
     private final UnknownChildren leftOver = UnknownChildren.leftOver();
@@ -64,24 +66,33 @@ final class VenueAudit implements MassStatus.Reader {
     private boolean reading;
     private boolean hurried;
 
+    /** Where this list begins, and how many ended children of it were forgotten. */
+    private long fromMicros;
+
+    private long forgottenListed;
+    private long skippedToMicros;
+
     /** What the archive says of a child whose order is not in the ledger. */
     private enum Finding {
         KNOWN,
         TRIMMED,
         /** It was given up as lost or never sent, and the venue has it after all. */
         ARRIVED,
-        /** It was settled by hand, or its order has been removed for its age. Neither shows a loss. */
+        /** It was settled by hand. */
         LEFT_OVER,
+        /** Its order has been removed for its age, or was in an archive whose loss is known. Neither shows a new loss. */
+        GONE,
         FORGOTTEN
     }
 
-    VenueAudit(Host host, LeaderTerm term, ArchiveLookup lookup, String venue, long retentionMillis) {
+    VenueAudit(Host host, LeaderTerm term, ArchiveLookup lookup, String venue, ArchiveOptions options) {
         this.term = term;
         this.lookup = lookup;
         this.venue = venue;
         gateway = term.leader.gateway(venue);
         pace = new ListPace(term.nowNs());
-        keptMicros = retentionMillis * 1_000 - MARGIN_MICROS;
+        keptMicros = options.retentionMillis() * 1_000 - MARGIN_MICROS;
+        forgottenListedMax = options.forgottenListedMax();
         lastNumberBeforeTerm = ahead().lastNumber();
         foreign = new ForeignChildren(host, ahead().ids().cluster(), text -> term.alert(venue, text));
     }
@@ -117,7 +128,9 @@ final class VenueAudit implements MassStatus.Reader {
         long since = checkpoint != null
                 ? checkpoint.throughMicros()
                 : venueMicros - (term.wallMicros() - history().beganMicros()) - MARGIN_MICROS;
-        return Math.max(since, venueMicros - keptMicros);
+        forgottenListed = 0;
+        fromMicros = Math.max(Math.max(since, skippedToMicros), venueMicros - keptMicros);
+        return fromMicros;
     }
 
     @Override
@@ -190,13 +203,21 @@ final class VenueAudit implements MassStatus.Reader {
         if (history().restart().awaited().contains(venue)) {
             term.after(RETRY_NS, () -> passOnceWaived(venueMicros));
         } else {
+            term.leader.propose(new Command.Unlisted());
             term.leader.propose(new Command.Listed(venue, venueMicros));
         }
     }
 
     @Override
     public boolean enough() {
-        return unknown.full();
+        return forgottenListed > forgottenListedMax;
+    }
+
+    /** Lists come oldest first, and the newest orders are the likeliest to be repeated. So the next covers half the time. */
+    private void skipAhead(long asOfMicros) {
+        term.leader.propose(new Command.Unlisted());
+        skippedToMicros = asOfMicros - (asOfMicros - fromMicros) / 2;
+        startAfter(0);
     }
 
     @Override
@@ -209,6 +230,10 @@ final class VenueAudit implements MassStatus.Reader {
                 term.leader.propose(new Command.Alert(venue, venue + " has " + news));
             }
         }
+        if (enough() && fromMicros < asOfMicros) {
+            skipAhead(asOfMicros);
+            return;
+        }
         if (!current) {
             startAfter(RETRY_NS + Math.min(gateway.timing().statusLagNs(), SOON_NS / 4));
             return;
@@ -220,6 +245,7 @@ final class VenueAudit implements MassStatus.Reader {
                     venue);
         }
         term.leader.propose(new Command.Listed(venue, asOfMicros));
+        skippedToMicros = 0;
         pace.ended(term.nowNs());
         if (anyOpen || hurried) {
             startAfter(SOON_NS);
@@ -254,6 +280,7 @@ final class VenueAudit implements MassStatus.Reader {
                 archive -> findAll(archive, ids, children),
                 (found, through) -> {
                     found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
+                    gone(found.getOrDefault(Finding.GONE, List.of()));
                     found.getOrDefault(Finding.TRIMMED, List.of()).forEach(this::trimmed);
                     found.getOrDefault(Finding.ARRIVED, List.of()).forEach(this::arrived);
                     forgotten(found.getOrDefault(Finding.FORGOTTEN, List.of()));
@@ -282,7 +309,7 @@ final class VenueAudit implements MassStatus.Reader {
         if (order != null && order.hasTrimmed(venue, listed.childId())) {
             return Finding.TRIMMED;
         }
-        return order == null && number <= archive.highestRemoved() ? Finding.LEFT_OVER : Finding.FORGOTTEN;
+        return order == null && number <= archive.highestRemoved() ? Finding.GONE : Finding.FORGOTTEN;
     }
 
     /** An old list can show a child as open that its venue has since ended, but never one that did not arrive. */
@@ -321,8 +348,27 @@ final class VenueAudit implements MassStatus.Reader {
             term.leader.propose(new Command.HistoryLost(
                     0, highest, venue + " has child " + children.get(0).childId() + ", and the log does not"));
         }
-        children.forEach(unknown::add);
-        term.whenCommitted(() -> children.forEach(this::cancelIfOpen));
+        name(children);
+        List<ListedChild> told = children.stream()
+                .filter(child -> child.open() || !unknown.full())
+                .toList();
+        told.forEach(unknown::add);
+        term.whenCommitted(() -> told.forEach(this::cancelIfOpen));
+    }
+
+    private void gone(List<ListedChild> children) {
+        children.forEach(this::leftOver);
+        name(children.stream()
+                .filter(child -> numberOf(child) <= history().lostThrough())
+                .toList());
+    }
+
+    private void name(List<ListedChild> lost) {
+        term.leader.propose(new Command.NameForgotten(lost.stream()
+                .map(child -> OrderIds.parentOf(child.childId()))
+                .distinct()
+                .toList()));
+        forgottenListed += lost.stream().filter(child -> !child.open()).count();
     }
 
     private void cancelIfOpen(ListedChild child) {

@@ -15,9 +15,6 @@ import java.util.function.Supplier;
  * majority of fast clocks refuses nothing once they have been set right.
  */
 public final class EntryDeadline {
-    /** A submit whose order was lost may have had an {@code enterBy} up to this long after the loss came to light. */
-    private static final long AFTER_LOSS_MICROS = 600_000_000;
-
     private final LeaderTerm term;
     private final Archive archive;
     private final long retentionMicros;
@@ -76,16 +73,16 @@ public final class EntryDeadline {
         if (enterBy <= removed || (removed > 0 && now - enterBy > retentionMicros / 2)) {
             throw new Refusal(
                     Kind.FORGOTTEN,
-                    "enterBy is so long ago that an order made by this submit may no longer be kept; none can be made now");
+                    "stale: it was due so long ago that its order, if it had one, may no longer be kept; none can be made now");
         }
         requireNoLoss(terms);
         ahead.requireInTime(terms);
     }
 
-    /** "Never entered" cannot be said of a submit that may have been made before history was lost. */
+    /** "Never entered" cannot be said of a submit that may have made a lost order which no venue has named. */
     void requireNoLoss(Terms terms) {
-        long lossMicros = term.leader.ahead().history().lastLossMicros();
-        if (lossMicros != 0 && terms.options().deadlineMicros() < lossMicros + AFTER_LOSS_MICROS) {
+        long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
+        if (unnamedMicros != 0 && terms.options().deadlineMicros() <= unnamedMicros + retentionMicros / 2) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "the cluster has lost history, so an order made by this submit may be missing; none can be made now");

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
@@ -8,7 +9,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import java.time.Instant;
 
-/** What a leader proposes of its own accord: fresh numbers, and evicting archived orders. */
+/** What a leader proposes of its own accord: fresh numbers, evicting archived orders, and dropping forgotten ones. */
 public final class Housekeeping {
     private static final long EVICT_EVERY_MILLIS = 250;
     /** Evicting holds up every replica's thread, so a crowd leaves in slices. */
@@ -53,6 +54,15 @@ public final class Housekeeping {
         term.leader.propose(new Command.SkipTo((term.wallMicros() - originMicros) / MICROS_PER_NUMBER));
     }
 
+    /** Their repeats are recognised for at least as long as those of other orders. */
+    private void dropForgotten() {
+        History history = term.leader.ahead().history();
+        long keptMicros = settings.archive().retentionMillis() * 1_000;
+        if (history.anyForgotten() && term.wallMicros() - history.lastLossMicros() > keptMicros) {
+            term.leader.propose(new Command.DropForgotten());
+        }
+    }
+
     private void evictIn(long millis) {
         term.after(Math.min(millis, 1 + settings.keepInMemoryMillis()) * Time.MILLIS, this::evict);
     }
@@ -67,6 +77,7 @@ public final class Housekeeping {
         if (through > term.leader.ahead().evictedThrough()) {
             term.leader.propose(new Command.Evict(through));
         }
+        dropForgotten();
         evictIn(held > CROWD || held - orders.finishedCount() == SLICE ? SLICE_EVERY_MILLIS : EVICT_EVERY_MILLIS);
     }
 }

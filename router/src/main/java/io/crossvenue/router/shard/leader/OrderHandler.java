@@ -66,6 +66,9 @@ public final class OrderHandler {
     public void submit(Caller caller, Call.Submit call) {
         OrderKey key = call.key();
         check(caller, key, (earlier, checked) -> {
+            if (earlier == null) {
+                requireNotForgotten(key);
+            }
             if (earlier == null && term.overloaded()) {
                 host.count(RouterEvent.OVERLOADED);
                 caller.refuse(new Refusal(Kind.UNAVAILABLE, LOG_BEHIND));
@@ -89,6 +92,16 @@ public final class OrderHandler {
         });
     }
 
+    private void requireNotForgotten(OrderKey key) {
+        String orderId = ahead().history().forgottenOrder(key);
+        if (orderId != null) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "this id made order " + orderId + ", which the cluster has lost, so it is not entered again."
+                            + " It may have traded: stop repeating it, and ask an operator to reconcile");
+        }
+    }
+
     public void setTombstone(Caller caller, Call.SetTombstone call) {
         check(caller, call.key(), (earlier, checked) -> {
             if (earlier != null) {
@@ -101,6 +114,7 @@ public final class OrderHandler {
             }
             term.leader.propose(new Command.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
             if (rejected != null) {
+                requireNotForgotten(call.key());
                 deadline.check(rejected);
                 deadline.requireNoLoss(rejected);
             }

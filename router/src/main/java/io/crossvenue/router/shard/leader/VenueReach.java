@@ -96,7 +96,8 @@ public final class VenueReach {
                 (logon.failed() ? failed : loggedOn).add(logon.venue);
             }
         }
-        VenueContact now = new VenueContact(List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed), listener.archiveStalled());
+        VenueContact now = new VenueContact(
+                List.copyOf(venues), List.copyOf(loggedOn), List.copyOf(failed), listener.archiveStalled());
         if (!now.equals(own)) {
             own = now;
             listener.contactChanged();

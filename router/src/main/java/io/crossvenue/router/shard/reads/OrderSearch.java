@@ -29,7 +29,9 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
     /** Another trader's order is as unknown as one that does not exist. */
     public Order result(@Nullable Order inMemory, Optional<Order> stored) {
         Order order = inMemory == null ? stored.orElse(null) : inMemory;
-        if (order == null || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
+        if (order == null
+                || (ref instanceof OrderRef.ById byId && !byId.orderId().equals(order.id()))
+                || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
             throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
         }
         return order;

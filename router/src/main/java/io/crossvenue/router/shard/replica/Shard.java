@@ -226,14 +226,16 @@ public final class Shard implements StateMachine {
         if (!archive.agreesWithLog()) {
             return "its finished orders to be checked against the log";
         }
-        return archive.isStalled() ? "the disk of its finished orders, which has not answered for seconds" : unableToLead();
+        return archive.isStalled()
+                ? "the disk of its finished orders, which has not answered for seconds"
+                : unableToLead();
     }
 
     @Override
     public void acceptLoss() {
         archive.acceptLoss();
         if (service != null) {
-            ArchiveCheck.declareLoss(service.term, archive);
+            service.history.archiveLost(archive.lostThrough());
         }
     }
 
@@ -293,7 +295,7 @@ public final class Shard implements StateMachine {
         service = leading;
         leading.history.reopening().onChange(fronts::announce);
         leading.history.start(replica.lossWarnings(), lastEntryMicros);
-        ArchiveCheck.start(leading.term, archive, replica);
+        ArchiveCheck.start(leading.term, archive, replica, leading.history);
         leading.term.logOn(ledger.desk());
         fronts.announce();
         leading.desk.start(newestDesk);
@@ -435,7 +437,9 @@ public final class Shard implements StateMachine {
         @Override
         public void outdone() {
             if (replica.handOverToFitter()) {
-                LOG.warn("Shard {}: handing over to a router with better contact with the venues, or with its archive", ids.shard());
+                LOG.warn(
+                        "Shard {}: handing over to a router with better contact with the venues, or with its archive",
+                        ids.shard());
                 context.host().count(RouterEvent.VENUES_OUT_OF_REACH);
             }
         }

@@ -1,0 +1,26 @@
+# The repeat of a forgotten order traded again
+
+**Found by** a model-run tester with load, faults and a checker. After a restore, an operator lifted the kill switch, and clients that were still repeating submits
+with no `enterBy` got new orders: 200 filled of 100. A repeat whose `enterBy` was over 10 minutes after the loss got 410, although it had traded. An accepted loss of the archives did the same.
+
+**Cause.** Only the venues remembered those orders, by ids that said nothing of the submits that made them.
+
+**Fix.** An order's id ends with a tag, 41 bits of a hash of its key. Each page of a list that shows forgotten children logs their orders' tags, and the leader refuses a submit with such a tag.
+The desk is closed until the lists are in, so no repeat gets there first. A loss of the archives now closes the shard too, and has the venues list from the start of retention.
+
+**Options.**
+
+- *The tag in the child's id only.* Every tool that finds a child's order cuts the id at its hyphen, users' tools included. With the tag in the order's id, that still works, and adapters see only a longer text.
+- *Keep the cluster's whole identity in the id.* An order's 100th child then had 33 characters, and the audit, which allows 32, failed seeds 74 and 131. Now 32 are enough for any child: past ten million, its place is in base 36.
+- *Switch the form by the ledger's marker.* It worked, but 29 FIX tests spell out ids. A flag in the logged submit does the same job.
+- *Rebuild the order from the lists, and answer 200.* A list has neither terms nor prices.
+- *Refuse every submit with no `enterBy` after a loss.* That breaks every plain client, and there is no time at which it could safely end.
+- *Read the whole list, however long.* A week at the desk's peak is over a million pages. After 250,000 forgotten children, the list begins again halfway to the present, so the work grows with the logarithm and the newest are named.
+
+**Cost.** An order's id is 4 characters longer, and names its cluster by 4 and not 8. Each submit costs an MD5 on each ledger. A shard keeps up to 4 MB of tags for `retentionDays` after a loss, and its hash of the state reads them each second.
+The wait after a large loss is longer, since lists used to end after 10,000 forgotten children. Once a shard holds 250,000 tags, one new id in 11 million is refused. A venue that guesses a trader's name and id can confirm its guess.
+
+**What stays, and why.** Nothing outside the lost log knows the key of an order at a venue that cannot list, or of one from an earlier release. Those, and the oldest past the bound, can trade again.
+They never get 410: the ledger notes that some order may be unnamed, and late submits then get 504 for half of `retentionDays`, which is as far ahead as an `enterBy` can be.
+
+**Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.afterALossNoOrderThatAWaivedVenueMayHoldIsDenied`. `anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain` there is expected to fail.
