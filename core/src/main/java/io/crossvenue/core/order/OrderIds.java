@@ -34,7 +34,7 @@ public record OrderIds(String cluster, int shard) {
         return Math.floorMod(UUID.nameUUIDFromBytes(name).getLeastSignificantBits(), TAGS);
     }
 
-    /** The shard in an id of this cluster, or -1. */
+    /** The shard in an id of this cluster, or -1. It means nothing while the cluster's identity is empty. */
     public static int shardOfOrder(String cluster, String orderId) {
         int start = shardAt(cluster, orderId);
         return start >= 0 && orderId.length() > start + 2 ? (int) digits(orderId, start, start + 2) : -1;
@@ -109,7 +109,10 @@ public record OrderIds(String cluster, int shard) {
 
     private static boolean isMarked(String cluster, String id) {
         int last = markLength(cluster) - 1;
-        return id.length() > last && id.regionMatches(0, cluster, 0, last) && id.charAt(last) == lastOfMark(cluster);
+        return last >= 0
+                && id.length() > last
+                && id.regionMatches(0, cluster, 0, last)
+                && id.charAt(last) == lastOfMark(cluster);
     }
 
     private static int markLength(String cluster) {

@@ -1,6 +1,7 @@
 package io.crossvenue.core.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
@@ -30,6 +31,12 @@ class ForgottenOrdersTest {
         assertThat(IDS.number(id)).isEqualTo(aCenturyOfMicros);
         assertThat(IDS.number(IDS.of(aCenturyOfMicros))).isEqualTo(aCenturyOfMicros);
         assertThat(IDS.tag(IDS.of(aCenturyOfMicros))).isNegative();
+    }
+
+    /** A router with an empty disk is asked for orders before it has learned the identity. */
+    @Test
+    void anIdCanBeReadWithNoIdentity() {
+        assertThatCode(() -> OrderIds.shardOfOrder("", IDS.of(1, key(1)))).doesNotThrowAnyException();
     }
 
     @Test
