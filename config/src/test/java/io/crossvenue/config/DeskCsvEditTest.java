@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
@@ -15,6 +16,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Sheets that are uploaded over contracts and traders that the desk already has. */
@@ -87,6 +89,25 @@ class DeskCsvEditTest {
 
     private Contract contract(String csv) {
         return DeskCsv.contracts(csv.getBytes(UTF_8), VENUES, desk).get(0);
+    }
+
+    @Test
+    void aTraderWhoseKeysAnEarlierReleaseForgotGetsNoOtherKeyFromASheet() {
+        Desk stored = desk;
+        for (DeskChange change : List.of(
+                new DeskChange.PutTraders(IntStream.range(0, 600)
+                        .mapToObj(n -> new Trader("T" + n, false, List.of(Keys.hash(KEY + n)), LIMITS))
+                        .toList()),
+                new DeskChange.RevokeKey("T1", ""))) {
+            stored = stored.after(new Revision(stored.revision() + 1, 0, "ann", 0, change));
+        }
+        Desk upgraded = Desk.of(new DeskChange.Together(DeskChanges.each(stored.whole(), DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
+                .toList()));
+
+        assertThatThrownBy(
+                        () -> DeskCsv.traders(("name,key\nT2," + KEY + "2\nT1," + KEY + 1).getBytes(UTF_8), upgraded))
+                .hasMessageContainingAll("line 3", "revoked before the upgrade");
     }
 
     private Trader trader(String csv) {

@@ -24,6 +24,9 @@ public final class Desk {
     /** Of contracts, and of traders. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
+    /** With a trader's name, it stands among the revoked keys for those of theirs that an earlier release forgot. */
+    private static final String UNNAMED_KEYS_OF = "?";
+
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
     private Map<String, Contract> contracts = Map.of();
@@ -64,6 +67,7 @@ public final class Desk {
                             DeskChanges.keysGiven(change),
                             DeskChanges.each(change, DeskChange.RevokeKey.class).map(DeskChange.RevokeKey::keyHash)))
                     .filter(hash -> !hash.isEmpty()));
+            desk.revoke(desk.history.revokedUnnamed().map(trader -> UNNAMED_KEYS_OF + trader));
         }
         return desk;
     }
@@ -284,6 +288,11 @@ public final class Desk {
     /** An earlier release may have given a revoked key out again, and then it is valid. */
     public boolean revoked(String keyHash) {
         return revokedKeys.contains(keyHash) && !tradersByKeyHash.containsKey(keyHash);
+    }
+
+    /** Whether this may be one of the trader's keys that an earlier release revoked and then forgot. */
+    public boolean mayHaveRevoked(String trader, String keyHash) {
+        return revokedKeys.contains(UNNAMED_KEYS_OF + trader) && !tradersByKeyHash.containsKey(keyHash);
     }
 
     public List<Kill> kills() {

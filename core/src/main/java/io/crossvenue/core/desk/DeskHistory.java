@@ -42,6 +42,17 @@ public final class DeskHistory {
         this.repaired = repaired;
     }
 
+    /** The traders who lost all their keys after an upload whose rows are no longer kept. */
+    Stream<String> revokedUnnamed() {
+        return lines.stream()
+                .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.class))
+                .dropWhile(part -> !(part instanceof DeskChange.Abridged rows
+                        && rows.what().equals(DeskChange.Abridged.TRADERS)))
+                .flatMap(part -> DeskChanges.each(part, DeskChange.RevokeKey.class))
+                .filter(revoke -> revoke.keyHash().isEmpty())
+                .map(DeskChange.RevokeKey::trader);
+    }
+
     static DeskHistory of(List<Line> lines) {
         return new DeskHistory(
                 Collections.unmodifiableList(lines),

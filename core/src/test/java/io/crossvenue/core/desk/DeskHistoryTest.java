@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class DeskHistoryTest {
@@ -35,6 +36,27 @@ class DeskHistoryTest {
         for (DeskChange whole : List.of(DeskChanges.join(DeskChanges.slices(desk.whole())), earlier)) {
             assertThat(Desk.of(whole).revokedKeys()).containsExactly("ann-1");
         }
+    }
+
+    @Test
+    void aTraderWhoseRevokedKeysAnEarlierReleaseForgotIsMarkedForGood() {
+        Desk uploaded = Desks.after(
+                Desks.FIRST,
+                new DeskChange.PutTraders(IntStream.range(0, 600)
+                        .mapToObj(n -> new Trader("T" + n, false, List.of("key-" + n), Limits.UNSET))
+                        .toList()));
+        Desk desk = Desks.after(
+                Desks.after(uploaded, new DeskChange.RevokeKey("T1", "")), new DeskChange.AddKey("T1", "new"));
+        Desk upgraded = Desk.of(new DeskChange.Together(DeskChanges.each(desk.whole(), DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
+                .toList()));
+
+        for (Desk later : List.of(upgraded, Desk.of(upgraded.whole()))) {
+            assertThat(later.mayHaveRevoked("T1", "key-1")).isTrue();
+            assertThat(later.mayHaveRevoked("T1", "new")).isFalse();
+            assertThat(later.mayHaveRevoked("T2", "other")).isFalse();
+        }
+        assertThat(Desk.of(desk.whole()).mayHaveRevoked("T1", "other")).isFalse();
     }
 
     @Test
