@@ -6,6 +6,6 @@
 
 **Fix.** A replica that has not heard most clocks is not ready, and as leader it passes the lead on after half a second. Hearing clocks on incoming links too was passed over: such a leader still could not hear the archives, and would never evict.
 
-**Cost.** It can still win an election, which then costs half a second more. A router that loses the means to dial after it has heard the clocks is not noticed.
+**Cost.** It can still win an election, which then costs half a second more. 
 
 **Test.** `UnfitLeaderTest.aRouterThatCannotDialIsNotReadyAndPassesTheLeadOn`.

@@ -108,6 +108,21 @@ class PullTest {
     }
 
     @Test
+    void aRouterThatStartsAloneLogsOnUnderTheStoredNameWhateverItsFileSays() {
+        routers.rest("resting");
+        routers.runFor(1_000);
+        Routers.Node survivor = loseTheMajority();
+        survivor.machine.powerOff();
+        survivor.logonName = "edited";
+        survivor.start();
+        routers.runFor(1_000);
+
+        pull(survivor);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
     void itLogsOutWhenItIsDone() {
         routers.rest("resting");
         Routers.Node survivor = loseTheMajority();

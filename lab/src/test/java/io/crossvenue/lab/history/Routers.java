@@ -25,9 +25,11 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.platform.Address;
+import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaStatus;
@@ -40,6 +42,7 @@ import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
+import io.crossvenue.router.venues.SeverableNetwork;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
@@ -69,6 +72,7 @@ import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -437,6 +441,13 @@ final class Routers {
         boolean cannotDial;
 
         boolean lacksFirstDesk;
+
+        /** From its next start, its file gives its venues this logonName. */
+        String logonName;
+
+        /** While this is set, nothing passes on the connections that it opens to its peers. */
+        boolean dialsCut;
+
         private Runnable release;
         private Loop loop;
         private Front front;
@@ -475,7 +486,15 @@ final class Routers {
                     all.witnessDir(),
                     all.peerTls(),
                     all.replication(),
-                    all.venues(),
+                    all.venues().stream()
+                            .map(venue -> logonName == null
+                                    ? venue
+                                    : new RouterSettings.VenueEndpoint(
+                                            venue.terms().loggingOnAs(logonName),
+                                            venue.adapter(),
+                                            venue.address(),
+                                            venue.tls()))
+                            .toList(),
                     lacksFirstDesk ? () -> null : all.firstDesk(),
                     all.keepInMemoryMillis(),
                     all.archive(),
@@ -487,12 +506,29 @@ final class Routers {
             InvocationHandler calls = (proxy, method, arguments) -> {
                 Object result = method.invoke(host, arguments);
                 Object worker = method.getName().equals("newWorker") ? arguments[0] : "";
-                if (worker.equals("archive-read-0")) {
+                if (result instanceof Network network) {
+                    return withCuttableDials(network);
+                } else if (worker.equals("archive-read-0")) {
                     return slowable((Executor) result);
                 }
                 return worker.equals("archive-write-0") ? stallable((Executor) result) : result;
             };
             return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
+        }
+
+        private Network withCuttableDials(Network real) {
+            return new Network() {
+                @Override
+                public Listener listen(Loop on, Address address, Supplier<Connection.Handler> handlers) {
+                    return real.listen(on, address, handlers);
+                }
+
+                @Override
+                public void connect(Loop on, Address address, Connection.Handler handler) {
+                    boolean toPeer = address.host().matches("r\\d+");
+                    (toPeer ? new SeverableNetwork(real, () -> dialsCut) : real).connect(on, address, handler);
+                }
+            };
         }
 
         private Executor stallable(Executor worker) {

@@ -32,6 +32,27 @@ class UnfitLeaderTest {
     }
 
     @Test
+    void aLeaderThatCanNoLongerDialPassesTheLeadOn() {
+        Routers.Node last = routers.nodes.get(2); // Raft's links are dialled by the lower number.
+        Routers.Node leader = routers.leader();
+        Routers.Node other = routers.nodes.get(1 - leader.id);
+        other.host.kill();
+        routers.runFor(1_000);
+        leader.router.handOver();
+        routers.await(last::leads);
+        other.start();
+        routers.awaitReady();
+
+        last.dialsCut = true;
+        routers.runFor(10_000);
+
+        assertThat(routers.leader()).isNotEqualTo(last);
+        assertThat(routers.result(routers.leader().send(front -> front.submit(key("a"), Routers.buy(1))))
+                        .changed())
+                .isTrue();
+    }
+
+    @Test
     void aRouterThatLacksTheFirstDeskLeavesTheFirstTermToAnother() {
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.nodes.subList(0, 2).forEach(node -> node.lacksFirstDesk = true);

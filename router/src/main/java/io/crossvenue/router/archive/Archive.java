@@ -32,6 +32,9 @@ public interface Archive {
     /** A majority of the replicas have synced all orders through this position. */
     long safeThrough();
 
+    /** Whether it hears enough other archives to learn what a majority has stored. */
+    boolean hearsMajority();
+
     /** Runs the task once this replica has stored and synced all orders through the position. */
     void whenSynced(long through, Runnable task);
 

@@ -90,6 +90,10 @@ final class ArchivePeers {
         return synced[(synced.length - 1) / 2];
     }
 
+    boolean hearsMajority() {
+        return 2 * unheard().size() <= archivePeers.size();
+    }
+
     /** The routers that have not said what they hold. */
     List<Integer> unheard() {
         return archivePeers.stream()

@@ -198,6 +198,11 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
+    public boolean hearsMajority() {
+        return archivePeers.hearsMajority();
+    }
+
+    @Override
     public long safeThrough() {
         return archivePeers.safeThrough();
     }

@@ -23,7 +23,7 @@ final class Pull {
     private final Loop loop;
     private final Supplier<Front> front;
     private final KillRequest killRequest;
-    private final MissingVenues missing;
+    private final KnownVenues known;
     private List<SessionPull> sessions = List.of();
     private boolean begun;
     private String unsaved = "";
@@ -34,16 +34,11 @@ final class Pull {
         this.loop = loop;
         this.front = front;
         killRequest = new KillRequest(context.host(), loop, context.settings().dataDir(), front);
-        missing = new MissingVenues(
-                context.host(),
-                context.settings().dataDir(),
-                context.settings().venues().stream()
-                        .map(venue -> venue.terms().name())
-                        .toList());
+        known = new KnownVenues(context.host(), context.settings().dataDir());
     }
 
     void deskHeard(Desk desk) {
-        missing.heard(desk);
+        known.heard(desk);
     }
 
     /** Saves the kill request, and then logs on to every shard's sessions, unless a pull is under way. */
@@ -72,14 +67,16 @@ final class Pull {
     private Stream<PullReport.Session> unreachable() {
         return IntStream.range(0, context.settings().membership().shards())
                 .boxed()
-                .flatMap(shard -> missing.names().stream()
+                .flatMap(shard -> known.names()
+                        .filter(name -> context.settings().venues().stream()
+                                .noneMatch(venue -> venue.terms().name().equals(name)))
                         .map(venue -> new PullReport.Session(
                                 shard, venue, true, 0, 0, "this router's configuration lacks it")));
     }
 
     private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {
         VenueTerms terms = Objects.requireNonNullElse(
-                front.get().desk().venue(venue.terms().name()), venue.terms());
+                front.get().desk().venue(venue.terms().name()), known.asStored(venue.terms()));
         return new SessionPull(
                 context.host(),
                 new LoopTime(loop),

@@ -13,16 +13,25 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 public final class ArchiveCheck {
     private static final long EVERY_NS = 250 * Time.MILLIS;
 
+    /** A leader that cannot dial the other archives can evict nothing, and would fill up. */
+    private static final int DEAF_CHECKS_MAX = 20;
+
     private ArchiveCheck() {}
 
     public static void start(LeaderTerm term, Archive archive, Replica replica, HistoryCheck history) {
+        watch(term, archive, replica, history, 0);
+    }
+
+    private static void watch(LeaderTerm term, Archive archive, Replica replica, HistoryCheck history, int deafChecks) {
         history.archiveLost(archive.lostThrough());
         term.after(EVERY_NS, () -> {
             Gap gap = archive.gap(term.leader.ahead().evictedThrough());
             if (gap != null && gap.copying()) {
                 replica.handOver();
+            } else if (deafChecks >= DEAF_CHECKS_MAX) {
+                replica.passOn();
             }
-            start(term, archive, replica, history);
+            watch(term, archive, replica, history, archive.hearsMajority() ? 0 : deafChecks + 1);
         });
     }
 }
