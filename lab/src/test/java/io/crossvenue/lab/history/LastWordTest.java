@@ -11,6 +11,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,23 @@ class LastWordTest {
                 .as("a copy with a new date")
                 .isEqualTo(Kind.CONFLICT);
         assertThat(size()).isEqualTo(200);
+    }
+
+    @Test
+    void noCopyOfAnAmendmentThatFoundTooManyWaitingIsTakenOnceThereIsRoom() {
+        routers.rest("quote");
+        routers.play(new VenueEvent.Halt(30.0));
+        routers.runFor(500);
+        for (int n = 0; n < 1_000; n++) {
+            Amendment next = new Amendment("q" + n, 0, 3_000 + n % 2 * 100);
+            routers.result(quick.send(
+                    front -> front.amend(Routers.ANN, new OrderRef.ByKey(Routers.key("quote")), next, front.now())));
+        }
+        assertThat(routers.refusal(amend(quick, "held", 900, null))).isEqualTo(Kind.CONFLICT);
+        routers.runFor(40_000);
+
+        assertThat(routers.refusal(amend(slow, "held", 900, null))).isEqualTo(Kind.CONFLICT);
+        routers.result(amend(slow, "new", 900, null));
     }
 
     @Test

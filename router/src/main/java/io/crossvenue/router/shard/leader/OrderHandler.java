@@ -171,19 +171,24 @@ public final class OrderHandler {
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
                     lastWord.checkNotKeptOut(ahead(), order.keyOf(amendment));
-                    requireLastWord(lastWord, order, amendment);
-                    requireLogKeepsUp();
-                    budget.checkAmendment(ahead().orders(), order);
-                    answer(caller, order, term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
+                    keepingRefusal(order, amendment, () -> {
+                        lastWord.checkAmendment(order);
+                        requireLogKeepsUp();
+                        budget.checkAmendment(ahead().orders(), order);
+                        answer(
+                                caller,
+                                order,
+                                term.leader.amend(order, amendment, checked, caller.by(), lastWord.date()));
+                    });
                 }));
     }
 
-    /** A client's repeat would have a new date, so the log must hold the refusal. */
-    private void requireLastWord(LastWord lastWord, Order order, Amendment amendment) {
+    /** A 409 speaks for every copy. One may come with a new date or when there is room again, so the log must hold the refusal. */
+    private void keepingRefusal(Order order, Amendment amendment, Runnable amend) {
         try {
-            lastWord.checkAmendment(order);
+            amend.run();
         } catch (Refusal refusal) {
-            if (refusal.kind() == Kind.OVERTAKEN) {
+            if (refusal.kind() == Kind.OVERTAKEN || refusal.kind() == Kind.CONFLICT) {
                 term.leader.propose(new Command.SpendAmendId(order.number(), amendment.id()));
             }
             throw refusal;
