@@ -233,8 +233,11 @@ public final class Gateway {
 
     /** Whether the venue cancels the desk's resting order when a new one reaches it. */
     public boolean cancelsResting() {
-        return venue.selfTrade() == SelfTrade.CANCEL_RESTING
-                && poller.guarantees().selfTrades().contains(SelfTrade.CANCEL_RESTING);
+        return venue.selfTrade() == SelfTrade.CANCEL_RESTING && preventsSelfTrades();
+    }
+
+    public boolean preventsSelfTrades() {
+        return poller.guarantees().selfTrades().contains(venue.selfTrade());
     }
 
     /** Whether the venue's list of corrections is being read. */

@@ -10,12 +10,15 @@ import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +29,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +42,9 @@ final class SteppingAside {
 
     /** A larger crowd is asked in several goes, so that no log entry is too long. */
     private static final int ASKED_AT_ONCE = 1_000;
+
+    /** Each costs a whole split. A book of whole cents has fewer, and of more, an even sample is tried. */
+    private static final int DEPTHS_TRIED_MAX = 100;
 
     /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 5_000;
@@ -162,8 +169,12 @@ final class SteppingAside {
         Set<String> children = new HashSet<>();
         List<Own> asked = levels.stream()
                 .flatMap(level -> level.children().stream())
+                .filter(child -> !neverArrived(book, child))
                 .limit(ASKED_AT_ONCE)
                 .toList();
+        if (asked.isEmpty()) {
+            return true;
+        }
         for (Own child : asked) {
             children.add(child.id());
             ask(book, child, passes);
@@ -253,7 +264,7 @@ final class SteppingAside {
         Book book = all.book();
         List<Offer> best = null;
         long bestWorth = worthMicros(plain, terms);
-        for (int depth = 1; depth <= all.levels().size(); depth++) {
+        for (int depth : depthsToTry(all, terms)) {
             Offer part = new Offer(book, all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(offers, part);
             List<Offer> legs = split(with, terms, wanted);
@@ -270,6 +281,30 @@ final class SteppingAside {
             }
         }
         return best;
+    }
+
+    /** Going deeper costs nothing until it meets more of the desk's children, so only the last depth before each counts. */
+    private List<Integer> depthsToTry(Offer all, Terms terms) {
+        Side side = terms.yesSide();
+        Deque<OwnLevel> ahead = new ArrayDeque<>(inTheWay(all, terms));
+        List<Integer> depths = new ArrayList<>();
+        for (int depth = 0; depth < all.levels().size(); depth++) {
+            long reach = side.cost(
+                    new Offer(all.book(), all.rules(), all.levels().subList(0, depth + 1)).childYesPrice(terms));
+            int before = ahead.size();
+            while (!ahead.isEmpty() && side.cost(ahead.getFirst().price()) <= reach) {
+                ahead.removeFirst();
+            }
+            if (depth > 0 && ahead.size() < before) {
+                depths.add(depth);
+            }
+        }
+        depths.add(all.levels().size());
+        int stride = 1 + depths.size() / DEPTHS_TRIED_MAX;
+        return IntStream.range(0, depths.size())
+                .filter(at -> at == 0 || (depths.size() - 1 - at) % stride == 0)
+                .mapToObj(depths::get)
+                .toList();
     }
 
     /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot or it is over the most. */
@@ -298,8 +333,9 @@ final class SteppingAside {
     private long lossMicros(Book book, Own child, long others, boolean messagesAreFree) {
         Order resting = proposals.order(child.order());
         Gateway gateway = liquidity.gateway(book);
-        if (proposals.ledger().history().holds(resting)
-                || gateway.waitedNs(child.id()) > Gateway.STUCK_NS + slowRoundTripNs(book)) {
+        if (neverArrived(book, child)) {
+            return 0;
+        } else if (proposals.ledger().history().holds(resting) || isStuck(book, child)) {
             return -1;
         } else if (leaving.containsKey(child.id()) || gateway.cancelling(child.id())) {
             return 0;
@@ -310,6 +346,19 @@ final class SteppingAside {
         return placement.couldReturn(resting, open)
                 ? QUEUE_EACH_MICROS * Math.min(others, open.atRisk()) + (messagesAreFree ? 0 : CHILD_MICROS)
                 : STRANDED_EACH_MICROS * open.atRisk();
+    }
+
+    private boolean isStuck(Book book, Own child) {
+        return liquidity.gateway(book).waitedNs(child.id()) > Gateway.STUCK_NS + slowRoundTripNs(book);
+    }
+
+    /** The book shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
+    private boolean neverArrived(Book book, Own child) {
+        Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
+        return unanswered != null
+                && unanswered.state() == ChildState.PENDING
+                && book.side(child.side()).sizeAt(child.price()) == 0
+                && liquidity.gateway(book).preventsSelfTrades();
     }
 
     /** How long it should take to have so many cancels confirmed. */

@@ -11,6 +11,8 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -81,12 +83,10 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
 
     /** At a price of the order's outcome. */
     public long sizeAt(int price) {
-        for (Level level : levels) {
-            if (level.price() == price) {
-                return level.size();
-            }
-        }
-        return 0;
+        Comparator<Level> rising = Comparator.comparingInt(Level::price);
+        boolean rises = levels.get(0).price() <= levels.get(levels.size() - 1).price();
+        int at = Collections.binarySearch(levels, new Level(venue(), price, 0, 0), rises ? rising : rising.reversed());
+        return at < 0 ? 0 : levels.get(at).size();
     }
 
     public String venue() {

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -34,7 +35,9 @@ import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
+import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -85,6 +88,47 @@ class OwnOrdersTest {
         assertThat(shard.order(buy).notes())
                 .extracting(Note::text)
                 .containsExactly("asked 1 of the desk's resting orders on A to step aside, to save 349.30");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5500", "1, 6200"})
+    void aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere(int shown, int price) {
+        shard = new TestShard(Finality.NONE);
+        shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        for (int look = 0; look < 50; look++) {
+            shard.waitMillis(100);
+            shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
+        }
+        shard.a.asks(5_400, shown);
+        shard.a.asks(5_500, 1_000);
+        shard.b.asks(6_200, 1_000);
+        shard.a.feedCatchesUp();
+
+        long buy = shard.submit(terms(BUY, 1_000, 7_500, IOC));
+
+        assertThat(shard.order(buy).children())
+                .extracting(child -> child.intent().price())
+                .containsExactly(price);
+    }
+
+    /** Planning runs on the shard's thread. Each split copies the levels that it takes, so allocation counts the work. */
+    @Test
+    void theWorkOfSteppingAsideGrowsInLineWithTheBooksDepth() {
+        assertThat(bytesToQuoteBehindAColleague(4_000)).isLessThan(30 * bytesToQuoteBehindAColleague(400));
+    }
+
+    private long bytesToQuoteBehindAColleague(int levels) {
+        shard = new TestShard(Finality.ORDERED);
+        shard.submit(on("A", terms(SELL, 1, 1_000, GTC)));
+        shard.a.reports(WORKING, 0);
+        IntStream.range(0, levels).forEach(level -> shard.a.asks(1_001 + level, 3));
+        shard.a.feedCatchesUp();
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        Quote quote = shard.leader.quote("C", terms(BUY, 3L * levels, 9_900, IOC));
+        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
+        assertThat(quote.legs()).extracting(Quote.Leg::size).containsExactly(3L * levels);
+        return bytes;
     }
 
     @Test
