@@ -47,11 +47,11 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                                         message.origin().id()),
                         message.origin().resent(),
                         accepted -> {
-                            reporter().cancelSaved(target, accepted.order());
+                            reporter().cancelSaved(target, message, accepted.order());
                             done.run();
                         },
                         (refusal, inDoubt) -> {
-                            if (!reporter().dropCancel(target)) {
+                            if (!reporter().dropCancel(target, message)) {
                                 done.run();
                             } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
                                 lookUp();

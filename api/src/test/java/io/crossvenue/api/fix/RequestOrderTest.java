@@ -306,6 +306,19 @@ class RequestOrderTest {
     }
 
     @Test
+    void twoCancelsOfOneOrderThatBothWaitAreBothAnswered() {
+        enterAndReplace();
+        cluster.answers.shut();
+        bench.failNext(2, UNAVAILABLE, false);
+        alice.send("F", "11=x1|41=a|37=K001|55=RAIN|54=1");
+        alice.send("F", "11=x2|41=a|37=K001|55=RAIN|54=1");
+        bench.pass(1);
+        cluster.answers.open();
+
+        assertThat(alice.heard(35, 379, 380)).containsExactly("35=j 379=x1 380=4", "35=j 379=x2 380=4");
+    }
+
+    @Test
     void aLogonsNumberIsNoProofThatAReportWasRead() {
         alice = bench.connect("alice");
         alice.send("A", "98=0|108=30|554=alice-key");

@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +38,7 @@ public final class Reporter {
     /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
     /** Cancels whose orders have not ended yet. */
-    private final Map<OrderRef, ApplicationRequest.Cancel> cancels = new HashMap<>();
+    private final Map<OrderRef, Set<ApplicationRequest.Cancel>> cancels = new HashMap<>();
     /** Orders that this session is submitting for the first time. */
     private final Set<OrderKey> entering = new HashSet<>();
     /** What the trader has been told, in this session or an earlier one. */
@@ -136,24 +137,33 @@ public final class Reporter {
     public boolean expectCancel(OrderRef ref, ApplicationRequest.Cancel cancel) {
         ReportedOrder reported = reportedOrders.get(ref);
         if (reported == null || reported.cancelId().isEmpty()) {
-            cancels.put(ref, cancel);
+            expect(ref, cancel);
             return true;
         }
         sendUnsentOf(reported.order());
         if (answerCancel(cancel, reported, false)) {
-            cancels.put(ref, cancel);
+            expect(ref, cancel);
         }
         return false;
     }
 
-    public void cancelSaved(OrderRef ref, Order order) {
+    private void expect(OrderRef ref, ApplicationRequest.Cancel cancel) {
+        cancels.computeIfAbsent(ref, unused -> new LinkedHashSet<>()).add(cancel);
+    }
+
+    public void cancelSaved(OrderRef ref, ApplicationRequest.Cancel cancel, Order order) {
         ReportedOrder reported = answered(order);
-        answerExpected(ref, reported);
+        if (cancels.getOrDefault(ref, Set.of()).contains(cancel)) {
+            answerExpected(ref, cancel, reported);
+        }
     }
 
     /** Returns false if the order's end has answered the cancel already. */
-    public boolean dropCancel(OrderRef ref) {
-        return cancels.remove(ref) != null;
+    public boolean dropCancel(OrderRef ref, ApplicationRequest.Cancel cancel) {
+        Set<ApplicationRequest.Cancel> expected = cancels.get(ref);
+        boolean dropped = expected != null && expected.remove(cancel);
+        cancels.remove(ref, Set.of());
+        return dropped;
     }
 
     /** After the opening orders, only a resumed session can meet an order that an earlier session told of. */
@@ -197,19 +207,18 @@ public final class Reporter {
         }
         if (order.isFinal() && !cancels.isEmpty()) {
             for (OrderRef ref : ReportedOrders.refsOf(order)) {
-                answerExpected(ref, reported);
+                for (ApplicationRequest.Cancel cancel : List.copyOf(cancels.getOrDefault(ref, Set.of()))) {
+                    answerExpected(ref, cancel, reported);
+                }
             }
         }
         return reported;
     }
 
-    private void answerExpected(OrderRef ref, ReportedOrder reported) {
-        ApplicationRequest.Cancel cancel = cancels.get(ref);
-        if (cancel != null) {
-            sendUnsentOf(reported.order());
-            if (!answerCancel(cancel, reported, reported.cancelAnswered())) {
-                cancels.remove(ref);
-            }
+    private void answerExpected(OrderRef ref, ApplicationRequest.Cancel cancel, ReportedOrder reported) {
+        sendUnsentOf(reported.order());
+        if (!answerCancel(cancel, reported, reported.cancelAnswered())) {
+            dropCancel(ref, cancel);
         }
     }
 
