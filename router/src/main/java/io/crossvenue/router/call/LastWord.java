@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.Ledger;
@@ -102,12 +103,12 @@ public record LastWord(Timing timing, long nowMicros) {
                 && saved.sequence() == timing.date().sequence();
     }
 
-    /** A revision that is about other rows counts as earlier. */
+    /** A revision that is about other rows counts as earlier. A repair puts back changes whose dates are lost. */
     private Saved compare(Revision revision, Predicate<DeskChange> undone) {
         Saved saved = compare(revision.dated());
         DeskChange change = revision.change();
         if (saved == Saved.EARLIER || undone.test(change) || undone.test(DeskRows.confirmedBy(change, true))) {
-            return saved;
+            return saved != Saved.EARLIER && revision.by().equals(DeskRepair.AUTHOR) ? Saved.PERHAPS_LATER : saved;
         }
         return undone.test(DeskRows.confirmedBy(change, false)) ? Saved.PERHAPS_LATER : Saved.EARLIER;
     }
