@@ -9,6 +9,6 @@
 **Fix.** Heartbeats have the stream's cursor, and the first is sent as the stream opens. `watch` already took a cursor from any message.
 A first message of a new kind would have broken programs that expect only orders.
 
-**Cost.** Heartbeats have one more field. A client that asks for none still has no cursor until its first order or Live.
+**Cost.** Heartbeats have one more field. A client that asks for none [reads a header](bug-stream-without-a-first-cursor.md).
 
 **Test.** `OrderWebSocketTest.heartbeatsGiveACursorBeforeAnyOrderAndThenKeepUpWithTheStream`.

@@ -64,7 +64,7 @@ public final class ReadClock {
         tickBeforeNs = tickNs;
         awakeNs = tickNs;
         freeze = new Stall(tickNs, tickNs, tickNs, 0);
-        loop.schedule(TICK_NS, this::tick);
+        loop.execute(() -> loop.schedule(TICK_NS, this::tick));
     }
 
     /** For a connection that has just opened. */

@@ -33,7 +33,7 @@ public final class FixAcceptor implements AutoCloseable {
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();
         port = new FixPort(host, apiThreads.get(0), address, at -> network.listen(loops, at, Door::new));
-        rooms.forEach(room -> room.apiThread.loop().execute(() -> room.open(port::suspect)));
+        rooms.forEach(room -> room.apiThread.loop().execute(() -> room.open(port)));
     }
 
     /** Binds before it returns. Call it from outside any loop. */

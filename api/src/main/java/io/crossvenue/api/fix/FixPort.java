@@ -21,6 +21,9 @@ final class FixPort {
     private static final Logger LOG = LoggerFactory.getLogger(FixPort.class);
     private static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
+    /** Long enough for an engine that was logged out to try this port, and find it shut. */
+    private static final long TURN_AWAY_NS = TimeUnit.SECONDS.toNanos(3);
+
     private final ApiThread apiThread;
     private final Executor binder;
     private final Function<Address, Network.Listener> listen;
@@ -54,6 +57,17 @@ final class FixPort {
         });
     }
 
+    /** Shuts the port for a moment, so that engines go on to their next address. Any thread may ask. */
+    void turnAway() {
+        apiThread.loop().execute(() -> {
+            if (!probing) {
+                probing = true;
+                binder.execute(() -> set(false));
+                apiThread.loop().schedule(TURN_AWAY_NS, this::probe);
+            }
+        });
+    }
+
     synchronized void stop() {
         stopped = true;
         set(false);
@@ -80,7 +94,8 @@ final class FixPort {
             listener.close();
             listener = null;
             if (!stopped) {
-                LOG.warn("The FIX port is shut until shard 0's leader is in reach");
+                LOG.warn(
+                        "The FIX port is shut, so that engines try another router. It opens only with shard 0's leader in reach");
             }
         } else if (listener == null && open && !stopped) {
             try {

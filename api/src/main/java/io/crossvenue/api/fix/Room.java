@@ -2,51 +2,60 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
-import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.call.Timing;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One API thread's connections, and what they share. It is used only on that thread's loop. */
-final class Room {
+final class Room implements CutOff.Listener {
     final ApiThread apiThread;
     final SessionSaver saver;
     final RefusedNameSaver refusedNames;
     final LeftCancels leftCancels;
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
-    private final Host host;
-    private Runnable outOfReach = () -> {};
-    private @Nullable ReadClock readClock;
+    private @Nullable FixPort port;
 
     Room(Host host, ApiThread apiThread) {
-        this.host = host;
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
         refusedNames = new RefusedNameSaver(apiThread.front());
         leftCancels = new LeftCancels(host, apiThread.loop());
     }
 
-    /** The task hears of each sign that the cluster may be out of reach */
-    void open(Runnable whenOutOfReach) {
-        outOfReach = whenOutOfReach;
-        readClock = new ReadClock(apiThread.loop(), apiThread.front()::clockMicros, host.newRandom());
+    void open(FixPort listening) {
+        port = listening;
         apiThread.front().onDeskChange(() -> clients.forEach(ClientConnection::checkKey));
-        CutOff.watch(apiThread, () -> {
-            outOfReach.run();
-            empty(CutOff.WHY);
-        });
+        CutOff.watch(apiThread, this);
     }
 
     /** Of what has been read in this turn of the loop. */
     Timing timing() {
-        return readClock == null ? apiThread.front().now() : readClock.line().next();
+        return apiThread.readClock().line().next();
     }
 
     void logonFailedForTheCluster() {
-        outOfReach.run();
+        if (port != null) {
+            port.suspect();
+        }
+    }
+
+    @Override
+    public void fromAll() {
+        logonFailedForTheCluster();
+        empty(CutOff.WHY);
+    }
+
+    /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
+    @Override
+    public void from(List<Integer> shards) {
+        if (port != null && !shards.contains(0) && !clients.isEmpty()) {
+            port.turnAway();
+            empty(CutOff.why(shards));
+        }
     }
 
     void empty(String why) {

@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.HandshakeQueue;
@@ -21,10 +20,8 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.impl.ConnectionBase;
-import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -113,15 +110,11 @@ public final class HttpApi implements AutoCloseable {
     private HttpServer server(Context context, Parts parts) {
         ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
         apiThreads.add(apiThread);
-        ReadClock readClock = new ReadClock(
-                apiThread.loop(),
-                () -> apiThread.front().clockMicros(),
-                new SplittableRandom(new SecureRandom().nextLong()));
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
         return vertx.createHttpServer(options(address))
-                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity(), readClock))
+                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
                 .requestHandler(request -> {
@@ -151,9 +144,9 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity, ReadClock readClock) {
+    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, readClock);
+        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, apiThread.readClock());
     }
 
     private static void connectionFailed(Throwable failure) {

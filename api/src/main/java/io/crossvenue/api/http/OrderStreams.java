@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One API thread's WebSocket streams: it opens them, keeps them alive, and ends those whose key has been revoked. */
-final class OrderStreams {
+final class OrderStreams implements CutOff.Listener {
     static final int UPGRADED = 101;
 
     private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
@@ -21,7 +21,7 @@ final class OrderStreams {
     OrderStreams(ApiThread apiThread) {
         this.apiThread = apiThread;
         apiThread.front().onDeskChange(() -> List.copyOf(open).forEach(OrderWebSocket::checkKey));
-        CutOff.watch(apiThread, () -> List.copyOf(open).forEach(OrderWebSocket::sendElsewhere));
+        CutOff.watch(apiThread, this);
         apiThread.loop().schedule(TICK_NS, this::tick);
     }
 
@@ -44,6 +44,19 @@ final class OrderStreams {
             stream.notUpgraded(failure);
         });
         return stream.ended().whenComplete((answer, failure) -> open.remove(stream));
+    }
+
+    @Override
+    public void fromAll() {
+        List.copyOf(open).forEach(stream -> stream.sendElsewhere(CutOff.WHY));
+    }
+
+    @Override
+    public void from(List<Integer> shards) {
+        open.stream()
+                .filter(OrderWebSocket::shouldLeaveALostShard)
+                .toList()
+                .forEach(stream -> stream.sendElsewhere(CutOff.why(shards)));
     }
 
     private void tick() {

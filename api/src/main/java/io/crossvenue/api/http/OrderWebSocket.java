@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.CutOff;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.real.PendingConnections;
@@ -26,6 +25,8 @@ import org.slf4j.LoggerFactory;
 
 /** One trader's updates on one WebSocket. A reader that falls too far behind is cut off, and resumes from its last cursor. */
 final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket {
+    static final String CURSOR_HEADER = "Crossvenue-Cursor";
+
     private static final Logger LOG = LoggerFactory.getLogger(OrderWebSocket.class);
     private static final short BROKEN = 1002;
     private static final short FAILED = 1011;
@@ -57,6 +58,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     private final Front.Subscription subscription;
     private @Nullable ServerWebSocket socket;
     private Cursor reached = Cursor.START;
+    private boolean hasCursor;
     private boolean stopped;
     private int seconds;
     private int stalledSeconds;
@@ -69,6 +71,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         this.call = call;
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
+        this.hasCursor = !query.cursor().positions().isEmpty();
         this.pings = new Pings(wantsHeartbeat);
         this.outbox = new StreamOutbox(apiThread.loop(), this, text -> call.offLoop(text::get), query.flag("small"));
         this.subscription = apiThread.front().stream(call.trader().name(), query.cursor(), this);
@@ -118,6 +121,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     @Override
     public void opened(Cursor at) {
         reached = at;
+        call.request().response().putHeader(CURSOR_HEADER, at.text());
         beat();
     }
 
@@ -158,6 +162,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
 
     @Override
     public void write(Buffer text, boolean first, boolean last) {
+        hasCursor |= last;
         WebSocketFrameType type = first ? WebSocketFrameType.TEXT : WebSocketFrameType.CONTINUATION;
         Objects.requireNonNull(socket)
                 .writeFrame(new WebSocketFrameImpl(type, ((BufferInternal) text).getByteBuf(), last));
@@ -175,8 +180,13 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
         }
     }
 
-    void sendElsewhere() {
-        close(TRY_ELSEWHERE, CutOff.WHY);
+    /** A heartbeat says that the router is not serving, and a reader with no cursor would lose its place by moving. */
+    boolean shouldLeaveALostShard() {
+        return !wantsHeartbeat && hasCursor;
+    }
+
+    void sendElsewhere(String why) {
+        close(TRY_ELSEWHERE, why);
     }
 
     void secondPassed() {

@@ -27,7 +27,8 @@ final class Bench {
         VirtualHost router = world.machine("router").start();
         Loop loop = router.newLoop("api");
         cluster = new LedgerFront(loop);
-        acceptor = FixAcceptor.start(router, List.of(new ApiThread(loop, cluster)), ADDRESS, null, 100);
+        acceptor = FixAcceptor.start(
+                router, List.of(new ApiThread(loop, cluster, router.newRandom())), ADDRESS, null, 100);
     }
 
     RawTrader connect(String name) {

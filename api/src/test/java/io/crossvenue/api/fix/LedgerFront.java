@@ -72,6 +72,7 @@ final class LedgerFront implements Front {
 
     boolean inDoubt;
     boolean cutOff;
+    List<Integer> outOfReach = List.of();
     boolean down;
     boolean tombstonesFull;
     boolean amendmentsTooFast;
@@ -437,6 +438,11 @@ final class LedgerFront implements Front {
     @Override
     public boolean reopening() {
         return false;
+    }
+
+    @Override
+    public List<Integer> shardsOutOfReach() {
+        return outOfReach;
     }
 
     @Override

@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.WebSocket;
@@ -72,6 +74,31 @@ class OrderWebSocketTest {
             told = cursorOfNext("heartbeat");
         }
         assertThat(told).isEqualTo("3");
+    }
+
+    @Test
+    void theUpgradesAnswerGivesEveryClientACursor() throws Exception {
+        try (Socket client = server.raw(UPGRADE)) {
+            BufferedReader answer =
+                    new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII));
+
+            assertThat(answer.lines().takeWhile(line -> !line.isEmpty()))
+                    .contains(OrderWebSocket.CURSOR_HEADER + ": " + ScriptedFront.OPENED_AT.text());
+        }
+    }
+
+    @Test
+    void onlyAReaderWithACursorAndNoHeartbeatsIsSentAwayFromALostShard() throws Exception {
+        List<Front.StreamListener> streams = new ArrayList<>();
+        for (String query : List.of("", "?cursor=1&heartbeat=true", "?cursor=1")) {
+            open(server, query, builder -> builder.header("Authorization", "Bearer " + ALICE))
+                    .request(Long.MAX_VALUE);
+            streams.add(server.front.streams.take());
+        }
+
+        server.front.outOfReach = List.of(1);
+
+        assertThat(server.front.closedStreams.take()).isSameAs(streams.get(2));
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.lang.reflect.InvocationHandler;
@@ -33,7 +34,7 @@ class ReadinessTest {
             }
             return null;
         });
-        return new ApiThread(loop, fake(Front.class, (self, method, args) -> ready));
+        return new ApiThread(loop, fake(Front.class, (self, method, args) -> ready), (ReadClock) null);
     }
 
     private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -67,6 +67,7 @@ final class ScriptedFront implements Front {
     volatile boolean reopening;
     volatile boolean listingsInUse;
     volatile boolean shardAway;
+    volatile List<Integer> outOfReach = List.of();
     volatile long aheadMicros;
     volatile Desk desk = Desk.EMPTY.after(new Revision(
             1,
@@ -261,6 +262,11 @@ final class ScriptedFront implements Front {
     @Override
     public boolean reopening() {
         return reopening;
+    }
+
+    @Override
+    public List<Integer> shardsOutOfReach() {
+        return outOfReach;
     }
 
     @Override

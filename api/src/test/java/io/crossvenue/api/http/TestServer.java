@@ -68,7 +68,8 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 new Address("127.0.0.1", 0),
                 tls == null ? null : host.newTlsPort(tls),
                 1,
-                new HttpApi.Parts(loop -> new ApiThread(host.adopt(loop), front), this, capacity, metrics));
+                new HttpApi.Parts(
+                        loop -> new ApiThread(host.adopt(loop), front, host.newRandom()), this, capacity, metrics));
         api.open();
     }
 

@@ -15,10 +15,13 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueSettings;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -27,25 +30,49 @@ class OneShardAwayTest {
     private Routers routers;
 
     @Test
-    @ExpectedToFail(
-            value = "Any one shard's leader keeps a router from counting as cut off",
-            withExceptions = MultipleFailuresError.class)
     void sessionsThatCanHearNoFillsOfAShardAreEnded() {
-        routers = Routers.spread(1, 2, 5);
-        Routers.Node node = routers.nodes.get(0);
-        assertThat(node.router.placement().replicasOf(1)).containsExactly(2, 3, 4);
-        AtomicBoolean ended = new AtomicBoolean();
-        Loop loop = node.host.newLoop("sessions");
-        ApiThread sessions = new ApiThread(loop, node.router.front(loop));
-        loop.execute(() -> CutOff.watch(sessions, () -> ended.set(true)));
-        routers.runFor(1_000);
+        List<List<Integer>> told = watchRouter0();
 
         for (Routers.Node near : routers.nodes.subList(0, 2)) {
             routers.nodes.subList(2, 5).forEach(far -> routers.world.partition(near.machine, far.machine));
         }
-        routers.runFor(PATIENCE.toMillis());
+        routers.runFor(15_000);
 
-        assertSoftly(promise -> promise.assertThat(ended).isTrue());
+        assertThat(told).containsExactly(List.of(1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4})
+    void theyStayThroughTheLossOfAnyOneOfItsReplicas(int router) {
+        List<List<Integer>> told = watchRouter0();
+
+        routers.nodes.get(router).host.kill();
+        routers.runFor(15_000);
+
+        assertThat(told).isEmpty();
+    }
+
+    /** Returns the shards that router 0, which has only shard 0, comes to be cut off from. */
+    private List<List<Integer>> watchRouter0() {
+        routers = Routers.spread(1, 2, 5);
+        Routers.Node node = routers.nodes.get(0);
+        assertThat(node.router.placement().replicasOf(1)).containsExactly(2, 3, 4);
+        List<List<Integer>> told = new ArrayList<>();
+        Loop loop = node.host.newLoop("sessions");
+        ApiThread sessions = new ApiThread(loop, node.router.front(loop), node.host.newRandom());
+        loop.execute(() -> CutOff.watch(sessions, new CutOff.Listener() {
+            @Override
+            public void fromAll() {
+                told.add(List.of(0, 1));
+            }
+
+            @Override
+            public void from(List<Integer> shards) {
+                told.add(shards);
+            }
+        }));
+        routers.runFor(1_000);
+        return told;
     }
 
     @Test

@@ -310,6 +310,14 @@ public final class ClusterFront implements Front {
         return shards.stream().anyMatch(shard -> shard.links.hearsLeader());
     }
 
+    @Override
+    public List<Integer> shardsOutOfReach() {
+        return IntStream.range(0, shards.size())
+                .filter(shard -> shards.get(shard).outOfReach())
+                .boxed()
+                .toList();
+    }
+
     private CompletableFuture<Page> page(
             Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
         try {

@@ -178,6 +178,9 @@ public interface Front {
 
     boolean anyLeaderInReach();
 
+    /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
+    List<Integer> shardsOutOfReach();
+
     /** Whether a leader keeps new orders back while it checks, after a start, that no history was lost. */
     boolean reopening();
 

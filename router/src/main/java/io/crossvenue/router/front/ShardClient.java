@@ -86,6 +86,10 @@ final class ShardClient {
                         "it was saved, and its order could not be read; repeat it: " + refusal.detail())));
     }
 
+    boolean outOfReach() {
+        return links.leader() == null && 2 * replicas().count() <= placed.size();
+    }
+
     boolean reopening() {
         LinkedReplica leader = links.leader();
         return leader != null && leader.role().reopening();

@@ -99,7 +99,7 @@ public final class RouterProcess implements AutoCloseable {
                 new HttpApi.Parts(
                         eventLoop -> {
                             Loop loop = host.adopt(eventLoop);
-                            return new ApiThread(loop, router.front(loop));
+                            return new ApiThread(loop, router.front(loop), host.newRandom());
                         },
                         new OwnRouter(config, id, router, host, settings.venues()),
                         Capacity.standard(connections.http()),
