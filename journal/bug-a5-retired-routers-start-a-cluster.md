@@ -6,7 +6,7 @@
 
 **Fix.** Every router tells its placement when a link opens. A recovery whose log may be old waits until fewer than a majority of the shard could be among the routers that have not. The runbook now agrees with the page on growth.
 
-**Cost.** After a power cut of all, a shard of three needs all but one of the routers that do not hold it. An operator can vouch for going on without them.
+**Cost.** After a power cut of all, a shard of three needs all but one of the routers that do not hold it. An operator can vouch for going on without them. It later came to need [all](bug-survivor-boots-late.md).
 
 **What stays.** Routers that are restored with a file from before the others were added must [be told](bug-retired-routers-with-an-old-file.md).
 

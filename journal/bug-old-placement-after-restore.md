@@ -7,7 +7,7 @@ The vouch that the status then named lost all 10 orders since the restore.
 
 **Fix.** A leader of shard 0 whose loss warning is later than its placement decides that placement again, with the clock as its version, before any other entry of its term.
 It goes through the log, since a router's file may lag behind a move that has committed. It is done even if every router has answered, since one may get its old disk back later.
-A leader with an empty log skips it, so a new cluster does it at its first change of leader.
+A leader with an empty log skipped it, which [was wrong](bug-first-folders-and-an-old-placement.md).
 
 **Cost.** One entry, and one write of `placement` on each router, after a majority has rebooted. The version that `admin placement` shows changes then, and a change to the placement that was held up from before is refused.
 

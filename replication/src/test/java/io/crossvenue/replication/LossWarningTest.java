@@ -72,7 +72,7 @@ class LossWarningTest {
                 .singleElement()
                 .extracting(LossWarning::text)
                 .asString()
-                .contains("after entry 51 of term " + term, "once reached entry 81 of term " + term);
+                .contains("after entry 52 of term " + term, "once reached entry 82 of term " + term);
     }
 
     private static HashChain leader(Cluster cluster) {

@@ -154,6 +154,8 @@ class MoveTest {
         if (vouchedFor) {
             cluster.referees.get(0).forgive(50);
             cluster.vouch(0, 3);
+            assertThat(cluster.commitsAnything()).isFalse();
+            cluster.vouch(0, 4);
         } else {
             List.of(3, 4).forEach(cluster::start);
         }
@@ -163,6 +165,50 @@ class MoveTest {
                 .filteredOn(warning -> warning.kind() == LossWarning.Kind.LOSS)
                 .hasSize(vouchedFor ? 1 : 0)
                 .allMatch(warning -> warning.text().contains("without routers [3, 4]"));
+    }
+
+    @Test
+    void theyWaitForEvenOneRouterSinceItMayHaveTheOnlyWholeLog() {
+        List<Storage.Image> backups = FOUNDERS.stream()
+                .map(router -> cluster.machine(router).disk().copy())
+                .toList();
+        place(1, 3, 1, 2);
+        awaitReady(3);
+        cluster.commit(20).warm();
+        IntStream.range(0, 5).forEach(router -> cluster.machine(router).powerOff());
+        FOUNDERS.forEach(router -> cluster.machine(router).disk().restore(backups.get(router)));
+        cluster.machine(4).disk().erase();
+
+        List.of(0, 1, 2, 4).forEach(cluster::start);
+        assertThat(cluster.commitsAnything()).isFalse();
+        cluster.start(3);
+
+        assertThat(cluster.commit(10).ledger(3).count).isGreaterThanOrEqualTo(80);
+    }
+
+    @Test
+    void aMoveDoesNotComeBackAfterARestoreOfTheFoldersThatInitMade() {
+        Cluster fresh = new Cluster(1, 5, 1, 3, Cluster.SMALL);
+        List<Storage.Image> backups = IntStream.range(0, 4)
+                .mapToObj(router -> fresh.machine(router).disk().copy())
+                .toList();
+        List<Integer> moved = List.of(0, 1, 3);
+        change(fresh.startAll().commit(10), 4, now -> now.with(0, new ShardPlacement(1, moved, List.of(), moved, 0)));
+        fresh.warm();
+        IntStream.range(0, 5).forEach(router -> fresh.machine(router).powerOff());
+        Storage.Image abandoned = fresh.machine(4).disk().copy();
+        fresh.referees.get(0).forgive(0);
+        IntStream.range(0, 4).forEach(router -> fresh.machine(router).disk().restore(backups.get(router)));
+        fresh.machine(4).disk().erase();
+        fresh.startAll().commit(10).warm();
+
+        fresh.machine(4).powerOff();
+        fresh.machine(4).disk().restore(abandoned);
+        fresh.start(4);
+        fresh.warm();
+
+        assertThat(fresh.run(4).replication.peers().placement().get().replicasOf(0))
+                .isEqualTo(FOUNDERS);
     }
 
     /** The router was either down during the restore, or is restored too and later gets its earlier disk back. */
@@ -184,6 +230,9 @@ class MoveTest {
             cluster.machine(router).disk().restore(backups.get(router));
             cluster.start(router);
         });
+        if (!restored) {
+            cluster.vouch(0, late);
+        }
         cluster.commit(10).warm();
 
         cluster.machine(late).powerOff();

@@ -24,7 +24,7 @@ class NextStepTest {
         cluster.vouch(told, told);
 
         cluster.commit(10).awaitReady();
-        assertThat(losses(cluster)).singleElement().asString().contains("after entry 51", "once reached entry 81");
+        assertThat(losses(cluster)).singleElement().asString().contains("after entry 52", "once reached entry 82");
     }
 
     @ParameterizedTest

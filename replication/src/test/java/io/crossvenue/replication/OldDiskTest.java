@@ -110,6 +110,30 @@ class OldDiskTest {
         anOldDiskBringsBackNoLossOfItsHistory(3, 1, true, true);
     }
 
+    @Test
+    void aNewerDiskThatOnceSawAVouchIsNotTakenForAnother() {
+        cluster = Cluster.running(3).commit(10).awaitReady();
+        Storage.Image older = copies().get(0);
+        restoreOnlyRouter0(older);
+        cluster.vouch(0, 0);
+        Storage.Image newer = cluster.commit(10).awaitReady().machine(0).disk().copy();
+        restoreOnlyRouter0(older);
+
+        cluster.machine(0).powerOff();
+        cluster.machine(0).disk().restore(newer);
+        cluster.start(0);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.status(1).waitingFor()).endsWith("--accept-loss");
+    }
+
+    private void restoreOnlyRouter0(Storage.Image backup) {
+        cutThePower();
+        cluster.machine(0).disk().restore(backup);
+        List.of(1, 2).forEach(router -> cluster.machine(router).disk().erase());
+        cluster.startAll().world.runFor(Duration.ofSeconds(3));
+    }
+
     private List<LossWarning.Kind> warningsAt(int router) {
         return cluster.ledger(router).replica.lossWarnings().stream()
                 .map(LossWarning::kind)

@@ -2,6 +2,8 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.virtual.Storage;
@@ -30,7 +32,10 @@ class UndoneMoveTest {
             node.start();
             node.host.skewClock(0);
         }
+        routers.runFor(2_000);
+        routers.nodes.get(0).router.vouchWithout(late.id);
         routers.awaitReady();
+        routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
         Order since = routers.trade("since the restore", 7);
 
         late.start();

@@ -55,6 +55,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final List<RecoveryResponder> bequests = new ArrayList<>();
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
+    private long declaredLoss;
     /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
     private final AtomicInteger attempt = new AtomicInteger();
 
@@ -372,6 +373,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     /** The log's first write is what makes the witness. */
     private void join(LogBatch installed, long serial) {
+        declaredLoss = recovery == null ? 0 : recovery.declaredLoss();
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         raft = new RaftReplica(
@@ -430,7 +432,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private void tellState(Consumer<DurableState> reply) {
         if (raft != null && log != null) {
-            DurableState durableState = DurableState.of(log);
+            DurableState durableState = DurableState.of(log).declaring(declaredLoss);
             log.whenDurable(() -> reply.accept(durableState));
         }
     }

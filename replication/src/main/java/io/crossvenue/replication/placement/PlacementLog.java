@@ -24,7 +24,6 @@ public final class PlacementLog implements StateMachine {
     private final Consumer<Placement> onDecided;
     private @Nullable Replica replica;
     private @Nullable Placement decided;
-    private boolean hasHistory;
     private long leadingTerm;
     private long proposedBase = -1;
 
@@ -55,16 +54,14 @@ public final class PlacementLog implements StateMachine {
     private void renewAfterARestore() {
         Placement onDisk = stored.get();
         Placement now = decided != null && decided.version() > onDisk.version() ? decided : onDisk;
-        if (hasHistory
-                && Objects.requireNonNull(replica).lossWarnings().stream()
-                        .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
+        if (Objects.requireNonNull(replica).lossWarnings().stream()
+                .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
             propose(PlacementFormat.Revision.of(now, now.nextVersion(wallMicros.getAsLong())));
         }
     }
 
     @Override
     public void apply(long term, byte[] entry) {
-        hasHistory = true;
         PlacementFormat.Revision revision = PlacementFormat.next(ByteBuffer.wrap(entry));
         if (revision == null) {
             machine.apply(term, entry);
@@ -89,7 +86,6 @@ public final class PlacementLog implements StateMachine {
 
     @Override
     public void restore(byte[] snapshot) {
-        hasHistory = snapshot.length > 0;
         ByteBuffer from = ByteBuffer.wrap(snapshot);
         PlacementFormat.Revision revision = PlacementFormat.next(from);
         if (revision == null) {

@@ -11,6 +11,7 @@ import io.crossvenue.replication.log.StoredLog;
  * @param generation its own, or the one that it claims if it is recovering
  * @param witnessed where its log once ended, if a witness says so and it has not yet recovered
  * @param witnessedCommitIndex how far that witness knew the log to be committed
+ * @param declaredLoss the serial of the loss that its own recovery declared in this process, or 0. No disk holds this.
  */
 public record DurableState(
         long generation,
@@ -19,7 +20,19 @@ public record DurableState(
         StoredLog.Condition condition,
         Position witnessed,
         long witnessedCommitIndex,
-        Phase phase) {
+        Phase phase,
+        long declaredLoss) {
+    public DurableState(
+            long generation,
+            HardState hardState,
+            Position last,
+            StoredLog.Condition condition,
+            Position witnessed,
+            long witnessedCommitIndex,
+            Phase phase) {
+        this(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, 0);
+    }
+
     /** Whether a replica takes part in Raft, and if it is recovering, whether it has a witness. */
     public enum Phase {
         VOTING,
@@ -37,6 +50,10 @@ public record DurableState(
                 Position.START,
                 0,
                 Phase.VOTING);
+    }
+
+    public DurableState declaring(long loss) {
+        return new DurableState(generation, hardState, last, condition, witnessed, witnessedCommitIndex, phase, loss);
     }
 
     /** Whether it is known to have lost something that the newest log may not make good. A witness says how much. */

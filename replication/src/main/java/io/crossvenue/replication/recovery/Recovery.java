@@ -69,7 +69,13 @@ public final class Recovery implements RecoveryResponder.Source {
     private boolean abandoned;
     private boolean answered;
     private boolean awaitedByPeer;
-    /** The serial of the newest loss that was known when the last verdict had an objection. */
+    /** The serial of the loss that this recovery has declared, or 0. */
+    private long declaredLoss;
+
+    /** The newest that any running process has declared. A warning that only a disk brings is no operator's word for now. */
+    private long newestDeclaredLoss;
+
+    /** What that was when the last verdict had an objection. */
     private long lossWhenObjected = Long.MAX_VALUE;
 
     private String waitingFor = "";
@@ -135,6 +141,11 @@ public final class Recovery implements RecoveryResponder.Source {
         return hardState;
     }
 
+    /** See {@link DurableState#declaredLoss}. */
+    public long declaredLoss() {
+        return declaredLoss;
+    }
+
     public String waitingFor() {
         RecoveryResponses responses = responses(rounds.answers());
         List<Integer> unreached = responses.silent().stream()
@@ -163,7 +174,7 @@ public final class Recovery implements RecoveryResponder.Source {
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         hardState = hardState.withGeneration(group.rankOf(router), question.claim());
         answered = true;
-        reply.accept(durableState());
+        reply.accept(durableState().declaring(declaredLoss));
         if (claim == 0
                 && question.claim() > 0
                 && question.yours() > durableState().generation()) {
@@ -242,13 +253,13 @@ public final class Recovery implements RecoveryResponder.Source {
 
     private void act(RecoveryDecision decision) {
         // One operator's word serves all the replicas that were waiting for it.
-        boolean acceptedElsewhere = lossSerial() > lossWhenObjected;
+        boolean acceptedElsewhere = newestDeclaredLoss > lossWhenObjected;
         List<Integer> mayHold = mayHoldTheShard(decision);
         Optional<RecoveryDecision.Objection> objection = acceptedElsewhere
                 ? decision.objection(Set.of(group.self()))
                 : awaitWordFrom(mayHold).or(() -> decision.objection(Set.copyOf(vouched)));
         if (objection.isPresent()) {
-            lossWhenObjected = lossSerial();
+            lossWhenObjected = newestDeclaredLoss;
             group.count(objection.get().event());
             askLater(objection.get().waitingFor());
             return;
@@ -290,18 +301,18 @@ public final class Recovery implements RecoveryResponder.Source {
         }
     }
 
-    /** The routers that may run the shard now, for all that this one knows. Fewer than a majority cannot. */
+    /** The routers that may have got a replica since, for all that this one knows. Any one could hold the newest log. */
     private List<Integer> mayHoldTheShard(RecoveryDecision decision) {
         List<Integer> unheard = port.yetToTellPlacement().stream()
                 .filter(router -> !group.isPeer(router))
                 .toList();
-        return decision.mayLackEntries() && unheard.size() >= group.majority() ? unheard : List.of();
+        return decision.mayLackEntries() ? unheard : List.of();
     }
 
     private Optional<RecoveryDecision.Objection> awaitWordFrom(List<Integer> mayHold) {
         List<Integer> awaited =
                 mayHold.stream().filter(router -> !vouched.contains(router)).toList();
-        if (awaited.size() < group.majority()) {
+        if (awaited.isEmpty()) {
             return Optional.empty();
         }
         return Optional.of(new RecoveryDecision.Objection(
@@ -349,10 +360,10 @@ public final class Recovery implements RecoveryResponder.Source {
     private void warn(LossWarning warning) {
         hardState = hardState.withLossWarnings(LossWarnings.of(warning));
         heardWarnings = heardWarnings.merge(hardState.lossWarnings());
-    }
-
-    private long lossSerial() {
-        return heardWarnings.serialOf(LossWarning.Kind.LOSS);
+        if (warning.kind() == LossWarning.Kind.LOSS) {
+            declaredLoss = warning.serial();
+            newestDeclaredLoss = declaredLoss;
+        }
     }
 
     /** It may have voted in any term up to the highest that anyone knows, so its vote there counts as spent. */
@@ -374,6 +385,7 @@ public final class Recovery implements RecoveryResponder.Source {
             raiseTerm(Math.max(
                     durableState.hardState().term(), durableState.last().term()));
             heardWarnings = heardWarnings.merge(durableState.hardState().lossWarnings());
+            newestDeclaredLoss = Math.max(newestDeclaredLoss, durableState.declaredLoss());
             if (asking) {
                 hardState = hardState.withOnly(hardState.lossWarnings().followedBy(heardWarnings));
             }

@@ -14,7 +14,7 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
     private static final List<StoredLog.Condition> CONDITIONS =
             List.of(StoredLog.Condition.INTACT, StoredLog.Condition.DAMAGED, StoredLog.Condition.EMPTY);
     private static final List<Phase> PHASES = List.of(Phase.VOTING, Phase.WITNESSED, Phase.UNWITNESSED);
-    private static final int FIXED_BYTES = 4 * Long.BYTES + 2 * Position.BYTES + 2;
+    private static final int FIXED_BYTES = 5 * Long.BYTES + 2 * Position.BYTES + 2;
 
     byte[] encode() {
         HardState hardState = durableState.hardState();
@@ -26,7 +26,7 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
                     hardState.write(to.putLong(round).putLong(wallMicros).putLong(durableState.generation()));
                     durableState.last().write(to);
                     durableState.witnessed().write(to.put((byte) CONDITIONS.indexOf(durableState.condition())));
-                    to.putLong(durableState.witnessedCommitIndex());
+                    to.putLong(durableState.witnessedCommitIndex()).putLong(durableState.declaredLoss());
                     hardState.lossWarnings().write(to.put((byte) PHASES.indexOf(durableState.phase())));
                 });
     }
@@ -45,6 +45,7 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
         StoredLog.Condition condition = BinaryFields.oneOf(from, CONDITIONS);
         Position witnessed = Position.read(from);
         long commitIndex = BinaryFields.naturalLong(from);
+        long declaredLoss = BinaryFields.naturalLong(from);
         Phase phase = BinaryFields.oneOf(from, PHASES);
         return new DurableState(
                 generation,
@@ -53,6 +54,7 @@ record RecoveryResponse(long round, long wallMicros, DurableState durableState) 
                 condition,
                 witnessed,
                 commitIndex,
-                phase);
+                phase,
+                declaredLoss);
     }
 }
