@@ -8,6 +8,7 @@ Model-run testers read these in the code, or saw them once.
 | `vouch 1 --without 1` accepts a loss, and a vouch never lapses | [Mended](bug-a15-vouch-and-an-empty-peer.md). |
 | A replica that diverged keeps its archive | In part. The archive is [checked again](one-history.md) after its recovery, but only by an order's version, number and time. |
 | After a loss, a submit that was first sent later gets 504 past its `enterBy`, not 410 | [Mended](bug-a20-late-submit-after-a-loss.md). |
+| Seed 7100386 at `eff1d8c8`: a disk from before a restore diverged, and never became ready | The check was wrong. That router was added after the backups, so the restored cluster refused it as unknown, and it served nothing. The simulator now requires only that of such a router. |
 | A snapshot and log of over 1 GiB cannot be fetched | Not looked into. |
 | After a waiver, a child's id may be used again at another venue | Not looked into. |
 | With a shared `names` entry, a vouch may reach the wrong router | Not looked into. |

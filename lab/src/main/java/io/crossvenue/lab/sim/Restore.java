@@ -111,6 +111,12 @@ final class Restore {
         restart.run();
         world.runFor(WATCH);
         Refusal denial = denialOf(forgotten, router, violations);
+        if (isUnknownToTheOthers(router)) {
+            if (denial == null) {
+                violations.add("restore-traded", "a router that was never added served " + forgotten.id());
+            }
+            return;
+        }
         cluster.routers.forEach(each -> each.placedStores()
                 .forEach((folder, store) -> checker.inspect(each.machine().name(), folder, store)));
         if (router.forgetful()) {
@@ -118,6 +124,12 @@ final class Restore {
         } else if (denial == null || denial.kind() != Refusal.Kind.NOT_FOUND) {
             violations.add("restore-traded", "a disk from before the restore brought back " + forgotten.id());
         }
+    }
+
+    /** It was added after the backups, and no other router's file lists it, so it cannot hear that it has no place. */
+    private boolean isUnknownToTheOthers(SimRouter router) {
+        int id = cluster.routers.indexOf(router);
+        return cluster.routers.stream().noneMatch(other -> other != router && other.knows(id));
     }
 
     /** Null unless the router refuses to show the order. */

@@ -85,6 +85,13 @@ final class SimRouter {
         return placed;
     }
 
+    /** Whether its file or its placement has that router. */
+    boolean knows(int router) {
+        Incarnation now = running();
+        return router < settings.membership().routers().size()
+                || (now != null && router < now.router.placement().routers().size());
+    }
+
     /** Whether it has lost data that it has not yet recovered, or an empty machine may have its place. */
     boolean forgetful() {
         return forgetful || rivals > 0;
