@@ -96,7 +96,7 @@ class OneShardAwayTest {
                 front.confirmDesk().thenCompose(desk -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true))));
     }
 
-    /** All routers come back but one of shard 1's, without which that shard elects no leader. */
+    /** All routers come back, but one of shard 1's only for a moment, so that shard elects no leader. */
     private OrderRef restOnShard0AndCutThePower() {
         routers = Routers.spread(1, 2, 6);
         routers.venueContracts = 100;
@@ -107,7 +107,9 @@ class OneShardAwayTest {
         routers.await(() -> routers.liveAtVenue() == 1);
 
         routers.nodes.forEach(node -> node.machine.powerOff());
-        routers.nodes.subList(0, 5).forEach(Routers.Node::start);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(300);
+        routers.nodes.get(5).machine.powerOff();
         routers.runFor(PATIENCE.toMillis());
 
         assertThat(routers.nodes.subList(0, 3)).anyMatch(Routers.Node::leads);
