@@ -49,3 +49,8 @@ We kept it, because an order must not pay more while cheaper size is in doubt. I
 ## A lead that was not reproduced
 Once, on a crowded machine, 200 orders sent 1,150 at 1,000 displayed. 0.3.0 did that on purpose after a run of misses: a child asked for up to double its level. That is deleted, but we have not shown that it was the cause.
 Children can still exceed the displayed size if one takes over two usual round trips to arrive while its venue's feed runs on ([why](bug-e8-lost-child-hides-size.md)). The later ones miss, and no order overfills.
+
+## A waiting share's claim is not in doubt
+
+A stricter audit showed an `ioc` order that ended short while two earlier ones held a busy venue's size, and then filled elsewhere. They left only because another venue had become as cheap, which is a move of the market.
+On still books a waiting share always takes what it holds, so a later order that waited for it would gain nothing, and would stand up to 2 s behind every busy venue. That was not built. `BusyVenueTest` holds the later order to going on at once.

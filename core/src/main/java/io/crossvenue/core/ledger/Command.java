@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.StorableText;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.correction.ChildReport;
 import io.crossvenue.core.correction.Stray;
@@ -104,7 +105,11 @@ public sealed interface Command {
     record Annotate(long order, String note) implements Command {}
 
     /** Something that operators should know, and that stops nothing. */
-    record Alert(String by, String text) implements Command {}
+    record Alert(String by, String text) implements Command {
+        public Alert {
+            text = StorableText.of(text);
+        }
+    }
 
     /** An operator's word that a child has ended with these fills and those already known. New entries wrap it. */
     record Settle(long order, String childId, List<Execution> executions, String by, String note) implements Command {}

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.StorableText;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,7 @@ public record Execution(
         @Nullable Restatement restatement) {
 
     public Execution {
+        execId = StorableText.of(execId);
         liquidity = Objects.requireNonNullElse(liquidity, LiquidityFlag.UNKNOWN);
     }
 

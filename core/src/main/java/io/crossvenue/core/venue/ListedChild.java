@@ -1,10 +1,15 @@
 package io.crossvenue.core.venue;
 
+import io.crossvenue.core.StorableText;
 import io.crossvenue.core.order.Side;
 
 /** A child as a venue lists it in answer to a mass status request. The ledger may never have heard of it. */
 public record ListedChild(
         String childId, String symbol, Side side, boolean open, boolean cancelledOnRequest, long filled, long size) {
+    public ListedChild {
+        childId = StorableText.of(childId);
+    }
+
     /** One whose whole size is not known. A venue that reduces orders must give it for those that are open or filled. */
     public ListedChild(
             String childId, String symbol, Side side, boolean open, boolean cancelledOnRequest, long filled) {

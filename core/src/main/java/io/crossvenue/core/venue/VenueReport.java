@@ -1,5 +1,6 @@
 package io.crossvenue.core.venue;
 
+import io.crossvenue.core.StorableText;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import java.util.List;
@@ -37,7 +38,8 @@ public sealed interface VenueReport {
         public Found {
             Objects.requireNonNull(state, "state");
             executions.forEach(each -> Objects.requireNonNull(each.execId(), "an execution's id"));
-            reason = Objects.requireNonNullElse(reason, "");
+            childId = StorableText.of(childId);
+            reason = StorableText.of(Objects.requireNonNullElse(reason, ""));
         }
 
         public Found with(long cumulative, List<Execution> others) {
