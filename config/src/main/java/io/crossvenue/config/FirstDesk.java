@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.router.Codec;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,9 +72,13 @@ final class FirstDesk {
         return dataDir.resolve(FILE);
     }
 
-    /** A router that started with an empty folder has none, so it leaves the first term to another. */
+    /** A router whose file is missing or damaged has none, so it leaves the first term to another. */
     static @Nullable DeskChange read(Path dataDir) {
-        return Files.exists(fileIn(dataDir)) ? Codec.decode(Text.bytesOf(fileIn(dataDir)), DeskChange.class) : null;
+        try {
+            return Files.exists(fileIn(dataDir)) ? Codec.decode(Text.bytesOf(fileIn(dataDir)), DeskChange.class) : null;
+        } catch (UncheckedIOException damaged) {
+            return null;
+        }
     }
 
     private static <T> List<T> sheet(RouterConfig config, @Nullable String name, Function<byte[], List<T>> reader) {

@@ -21,6 +21,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -36,6 +37,19 @@ class ClusterInitTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void aFirstDeskThatIsCutShortCountsAsNone() throws IOException {
+        RouterConfig config = config(RouterConfigTest.LOCAL);
+        ClusterInit.inPlace(config);
+        Path file = FirstDesk.fileIn(config.dataDir(2));
+        byte[] whole = Files.readAllBytes(file);
+
+        for (int length = 0; length < whole.length; length += 11) {
+            Files.write(file, Arrays.copyOf(whole, length));
+            assertThat(config.settings(2).firstDesk().get()).isNull();
+        }
+    }
 
     @Test
     void theFirstDeskHasTheFilesContractsAndAnOperatorWhoseKeyIsStoredNowhere() throws IOException {
