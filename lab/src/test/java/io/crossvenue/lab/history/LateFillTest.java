@@ -122,6 +122,20 @@ class LateFillTest {
                 .isEqualTo(20);
     }
 
+    @Test
+    void twoCopiesOfASettlementThatOverlapBothSucceed() {
+        String child = rest();
+        routers.play(new VenueEvent.Cut(60.0));
+        List<Execution> fills = List.of(new Execution("one", 4_000, 10, 0));
+
+        List<CompletableFuture<Order>> copies = routers.nodes.stream()
+                .map(node -> node.send(front -> front.settleByHand("ops", child, fills, "by phone", false)))
+                .toList();
+
+        assertThat(copies)
+                .allSatisfy(copy -> assertThat(routers.result(copy).filled()).isEqualTo(10));
+    }
+
     private String rest() {
         Order order = routers.ask(front -> front.submit(key("o"), RESTING)).order();
         routers.runFor(100);

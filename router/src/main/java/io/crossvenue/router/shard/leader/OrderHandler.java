@@ -215,8 +215,10 @@ public final class OrderHandler {
             requireOpen(order);
             context.lastWord(caller).checkAge();
             term.leader.settleByHand(settle, refusal -> {
-                if (refusal == null) {
-                    answer(caller, Objects.requireNonNull(ahead().orders().byNumber(order.number())), true);
+                Order after = ahead().orders().byNumber(order.number());
+                // Another copy may have been taken while this one waited for the venue.
+                if (refusal == null || (after != null && HandSettlement.isRepeat(after, settle))) {
+                    answer(caller, Objects.requireNonNull(after), refusal == null);
                 } else {
                     term.whenCommitted(() -> caller.refuse(refusal));
                 }
