@@ -51,7 +51,7 @@
  * @typedef {{childId: string, execId: string, venue: string, price: string, size: number, at: string}} Fill
  * @typedef {Fill & {kind: "bust" | "late-fill" | "price", fee: string}} Correction
  * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
- * @typedef {{venue: string, state: string, halted: boolean}} Listing
+ * @typedef {{venue: string, state: string, halted: boolean, loggedOn: boolean, minSize: number}} Listing
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
  * @typedef {{name: string, title: string}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver

@@ -44,22 +44,31 @@ export function startPreview(ticket) {
   });
 }
 
-/** What would become of the size that does not fill now. @param {Terms} terms */
+/** What would become of so much size that does not fill now. @param {Terms} terms @returns {Promise<(size: number) => string>} */
 async function fateOfRest({ contract, timeInForce, workForMs, venues }) {
-  if (timeInForce === "ioc") return workForMs ? `wait up to ${exactDuration(workForMs)} for more size` : "be cancelled";
+  if (timeInForce === "ioc") {
+    return () => (workForMs ? `wait up to ${exactDuration(workForMs)} for more size` : "be cancelled");
+  }
   /** @type {[import("../net/types.js").Book, import("../net/types.js").Me]} */
   const [{ listings = [] }, { kills }] = await Promise.all([get(path`/v1/books/${contract}`), get("/v1/me")]);
-  const rests = listings
+  const trading = listings
     .filter(({ venue }) => venues?.includes(venue) ?? true)
     .filter(({ venue }) => !kills.some(({ scope, name }) => scope === "venue" && name === venue))
-    .some(({ state, halted }) => state === "open" && !halted);
-  return rests ? "rest on a venue" : "not rest now, because each of its venues is halted, closed or switched off";
+    .filter(({ state, halted }) => (state === "open" || state === "awaited") && !halted);
+  const inContact = trading.filter(({ state, loggedOn }) => state === "open" && loggedOn);
+  return (size) => {
+    if (inContact.some(({ minSize }) => minSize <= size)) return "rest on a venue";
+    if (inContact.length > 0) return "not rest, because no venue in contact rests so small a size";
+    const why = trading.length > 0 ? "none of its venues is in contact" : "each of its venues is halted, closed or switched off";
+    return `not rest now, because ${why}`;
+  };
 }
 
-/** @param {Quote} quote @param {Terms} terms @param {string} fate */
-function describe(quote, terms, fate) {
-  if (terms.postOnly) return [tag("p.empty", `A post-only order takes nothing. It would ${fate}.`)];
+/** @param {Quote} quote @param {Terms} terms @param {(size: number) => string} fateOf */
+function describe(quote, terms, fateOf) {
+  if (terms.postOnly) return [tag("p.empty", `A post-only order takes nothing. It would ${fateOf(terms.size)}.`)];
   const left = terms.size - quote.filled;
+  const fate = fateOf(left);
   const passedOver = tag("p.faint", passedOverSentence(quote));
   if (quote.filled === 0)
     return [tag("p.empty", `${shortfallSentence(quote)} The order would ${fate}.`), passedOver];

@@ -31,7 +31,15 @@ final class MarketCalls {
     CompletableFuture<HttpAnswer> book(HttpCall call) {
         Outcome outcome = call.query("outcome").outcome();
         String contract = named(call).name();
-        return front.book(contract, outcome).thenApply(book -> HttpAnswer.ok(book, MarketJson.book(contract, outcome)));
+        return front.book(contract, outcome)
+                .thenApply(book -> HttpAnswer.ok(book, MarketJson.book(contract, outcome, loggedOn(contract))));
+    }
+
+    private List<String> loggedOn(String contract) {
+        return front.replicas().stream()
+                .filter(replica -> replica.shard() == front.shardOf(contract))
+                .flatMap(replica -> replica.contact().loggedOn().stream())
+                .toList();
     }
 
     CompletableFuture<HttpAnswer> quote(HttpCall call) {

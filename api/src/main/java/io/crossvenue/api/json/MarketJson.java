@@ -8,12 +8,13 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import java.util.List;
 
 /** Books and quotes. */
 public final class MarketJson {
     private MarketJson() {}
 
-    public static JsonOut.Shape<MergedBook> book(String contract, Outcome outcome) {
+    public static JsonOut.Shape<MergedBook> book(String contract, Outcome outcome, List<String> loggedOn) {
         return (out, book) -> out.text("contract", contract)
                 .word("outcome", outcome)
                 .list("bids", book.bids(), MarketJson::row)
@@ -25,6 +26,7 @@ public final class MarketJson {
                                 .text("symbol", listing.symbol())
                                 .word("state", listing.state())
                                 .flag("halted", listing.halted())
+                                .flag("loggedOn", loggedOn.contains(listing.venue()))
                                 .price("tick", listing.tick())
                                 .number("minSize", listing.minSize()));
     }

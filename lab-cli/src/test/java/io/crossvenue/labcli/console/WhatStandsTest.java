@@ -91,6 +91,25 @@ class WhatStandsTest extends ConsoleFixture {
     }
 
     @Test
+    void norIsOneThatIsTooSmallOrWhoseVenueIsOutOfContact() {
+        CLUSTER.control("birch", "PUT", "/listings/C5", Map.of("minSize", 20));
+        openContract(0, CLUSTER.key(3), "C5");
+        browser.click("#ticket [value=gtc]");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-post input");
+        browser.click("#ticket-venues [value=birch]");
+        browser.press(ESCAPE, "b10", TAB, "0.30");
+        browser.sees("#preview-body", "so small a size");
+        browser.press(ESCAPE, "b20", TAB, "0.30");
+        browser.sees("#preview-body", "It would rest on a venue");
+
+        CLUSTER.control("birch", "POST", "/events", Map.of("do", "venueCut", "forSec", 20));
+
+        browser.sees("#preview-body", "none of its venues is in contact");
+        browser.sees("#preview-body", "It would rest on a venue");
+    }
+
+    @Test
     void aRoundTripLapsesOnceNothingIsSent() {
         openOperations(0, CLUSTER.info().operatorKey());
         AtomicInteger sent = new AtomicInteger();
