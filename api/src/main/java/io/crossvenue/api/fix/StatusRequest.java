@@ -104,7 +104,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                     if (request.filter().wants(order)) {
                         for (Trade trade : Trade.allOf(
                                 sessionContext.reporter().answered(order).order())) {
-                            if (request.wants(trade.figures())) {
+                            if (request.period().covers(trade.figures())) {
                                 listing.add(last -> capture.report(order, trade, last));
                             }
                         }

@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FixRecoveryTest {
     private final Bench bench = new Bench();
@@ -147,6 +149,30 @@ class FixRecoveryTest {
         alice.send("AD", "568=t|569=1|11=open|580=1|75=20300101|60=20300101-00:00:05");
 
         assertThat(alice.heard(17, 748)).containsExactly("", "17=K001-2:e2", "748=1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "580=1|75=20300101, 748=3",
+        "580=1|75=20291231, 748=0",
+        "580=1|75=20300102, 748=0",
+        "580=2|75=20291201|75=20300101, 748=3",
+        "580=2|75=20291201|75=20291231, 748=0",
+        "580=2|75=20300101|60=20300101-00:00:05|75=20300101, 748=2",
+        "580=2|75=20300101|75=20300101|60=20300101-00:00:05, 748=1",
+        "580=2|60=20300101-00:00:05|60=20300101-00:01:00, 748=2",
+        "580=0, 748=3",
+        "580=1|75=20300230, 371=75",
+        "580=2|75=20300101, 371=75",
+        "75=20300101, 371=75",
+        "580=3|75=20300101|75=20300101|75=20300101, 371=580"
+    })
+    void aTradeCaptureRequestIsNarrowedByItsDatesOrRejected(String dates, String last) {
+        RawTrader alice = caughtUp();
+
+        alice.send("AD", "568=t|569=1|" + dates);
+
+        assertThat(alice.heard(748, 371)).last().isEqualTo(last);
     }
 
     @Test

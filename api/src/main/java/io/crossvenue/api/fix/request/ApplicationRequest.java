@@ -1,10 +1,8 @@
 package io.crossvenue.api.fix.request;
 
 import io.crossvenue.api.fix.session.Inbound;
-import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.Tag;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a trader's application message asks for. */
@@ -40,7 +38,7 @@ public sealed interface ApplicationRequest {
                         message.has(Tag.SUBSCRIPTION_REQUEST_TYPE)
                                 && message.oneOf(Tag.SUBSCRIPTION_REQUEST_TYPE, "012") != '0',
                         Filter.read(message),
-                        message.has(Tag.TRANSACT_TIME) ? message.times(Tag.NO_DATES, Tag.TRANSACT_TIME) : List.of());
+                        TradePeriod.read(message));
             default -> new Other(Origin.named(message, ""));
         };
     }
@@ -77,19 +75,9 @@ public sealed interface ApplicationRequest {
     /** OrderMassStatusRequest. */
     record MassStatus(Origin origin, long type, Filter filter) implements ApplicationRequest {}
 
-    /**
-     * TradeCaptureReportRequest.
-     *
-     * @param period nothing, the first time wanted, or the first and the last
-     */
-    record Trades(Origin origin, long type, boolean subscribes, Filter filter, List<Long> period)
-            implements ApplicationRequest {
-        public boolean wants(Fill fill) {
-            long millis = fill.tradedAtMicros() / 1_000;
-            return (period.isEmpty() || millis >= period.get(0) / 1_000)
-                    && (period.size() < 2 || millis <= period.get(1) / 1_000);
-        }
-    }
+    /** TradeCaptureReportRequest. */
+    record Trades(Origin origin, long type, boolean subscribes, Filter filter, TradePeriod period)
+            implements ApplicationRequest {}
 
     /** A type of message that we do not take. */
     record Other(Origin origin) implements ApplicationRequest {}

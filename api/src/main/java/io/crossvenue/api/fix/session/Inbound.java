@@ -4,6 +4,9 @@ import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.MalformedException;
 import io.crossvenue.fix.Tag;
 import java.math.BigDecimal;
+import java.time.LocalDate;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -82,13 +85,25 @@ public record Inbound(FixFields fields, SessionCharset charset) {
         return read(tag, () -> fields.micros(tag));
     }
 
-    /** The times in a repeating group whose entries each hold one. */
-    public List<Long> times(int countTag, int timeTag) {
-        return checked(
-                timeTag,
-                () -> fields.group(countTag, timeTag).stream()
-                        .map(entry -> entry.micros(timeTag))
-                        .toList());
+    /** The entries of a repeating group, each as the message from that entry onward. */
+    public List<Inbound> group(int countTag, int firstTag) {
+        return checked(firstTag, () -> fields.group(countTag, firstTag)).stream()
+                .map(entry -> new Inbound(entry, charset))
+                .toList();
+    }
+
+    /** For a group's entry, where later entries may repeat the tag. */
+    public long firstMicros(int tag) {
+        return checked(tag, () -> fields.micros(tag));
+    }
+
+    /** The same for a date. */
+    public LocalDate firstDate(int tag) {
+        try {
+            return LocalDate.parse(checked(tag, () -> fields.text(tag)), DateTimeFormatter.BASIC_ISO_DATE);
+        } catch (DateTimeParseException e) {
+            throw new BadField(tag, BadField.WRONG_FORMAT, "tag " + tag + " must be a date, as YYYYMMDD");
+        }
     }
 
     private <T> T read(int tag, Supplier<T> getter) {
