@@ -3,9 +3,8 @@ package io.crossvenue.lab.history;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
-import io.crossvenue.adapter.VenueAdapter;
-import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.lab.policy.ForwardingAdapter;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
@@ -16,7 +15,7 @@ import java.lang.reflect.Proxy;
 import java.util.function.Supplier;
 
 /** One router's built-in adapter, with troubles that a test can cause at alder. */
-final class FaultyAdapter implements VenueAdapter {
+final class FaultyAdapter extends ForwardingAdapter {
     /** It throws once, at the next such step: {@code orders} or {@code feed}, a dot, and a method's name or {@code timer}. */
     String throwsAt = "";
 
@@ -26,29 +25,16 @@ final class FaultyAdapter implements VenueAdapter {
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
 
-    private final VenueAdapter real = new FixAdapter();
-
-    @Override
-    public String name() {
-        return real.name();
-    }
-
-    @Override
-    public Guarantees guarantees() {
-        return real.guarantees();
-    }
-
-    @Override
-    public void check(VenueAddress venue) {
-        real.check(venue);
+    FaultyAdapter() {
+        super(new FixAdapter());
     }
 
     @Override
     public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
         if (!venue.address().name().equals("alder")) {
-            return real.openOrders(venue, shard, listener);
+            return super.openOrders(venue, shard, listener);
         }
-        OrderSession session = real.openOrders(watched("orders", venue), shard, listener);
+        OrderSession session = super.openOrders(watched("orders", venue), shard, listener);
         venue.loop().schedule(0, () -> cutWhenAsked(venue.loop(), session));
         return watched("orders", OrderSession.class, session);
     }
@@ -56,8 +42,8 @@ final class FaultyAdapter implements VenueAdapter {
     @Override
     public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
         return venue.address().name().equals("alder")
-                ? watched("feed", FeedSession.class, real.openFeed(watched("feed", venue), listener))
-                : real.openFeed(venue, listener);
+                ? watched("feed", FeedSession.class, super.openFeed(watched("feed", venue), listener))
+                : super.openFeed(venue, listener);
     }
 
     private void cutWhenAsked(Loop loop, OrderSession session) {

@@ -1,0 +1,42 @@
+package io.crossvenue.lab.policy;
+
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.adapter.VenueAdapter;
+import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.venue.Guarantees;
+
+/** Passes every call to another adapter. */
+public abstract class ForwardingAdapter implements VenueAdapter {
+    private final VenueAdapter real;
+
+    protected ForwardingAdapter(VenueAdapter real) {
+        this.real = real;
+    }
+
+    @Override
+    public String name() {
+        return real.name();
+    }
+
+    @Override
+    public Guarantees guarantees() {
+        return real.guarantees();
+    }
+
+    @Override
+    public void check(VenueAddress venue) {
+        real.check(venue);
+    }
+
+    @Override
+    public OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener) {
+        return real.openOrders(venue, shard, listener);
+    }
+
+    @Override
+    public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
+        return real.openFeed(venue, listener);
+    }
+}
