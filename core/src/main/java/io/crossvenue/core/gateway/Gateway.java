@@ -15,7 +15,6 @@ import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueReport;
-import io.crossvenue.core.venue.VenueReport.About;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One leader's dealings with one venue. It sends each child at most once (safety rule 2), and judges what
- * the replies prove (rules 3 and 4). A {@link StatusPoller} does the asking. It lives for one term.
+ * One leader's dealings with one venue. It sends each child at most once (safety rule 2). A {@link StatusPoller}
+ * does the asking, and {@link Replies} judges the answers. It lives for one term.
  */
 public final class Gateway {
     /** An order shows as paused once a child has waited this long for an answer. */
@@ -40,11 +39,11 @@ public final class Gateway {
     private final int shards;
     private final StatusPoller poller;
     private final VenueTiming timing;
-    private final TripProbe probe;
     private final VenueExpiry expiry;
     private final MassStatus massStatus;
     private final CorrectionPoller corrections;
     private final ChildReductions reductions;
+    private final Replies replies;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -89,11 +88,11 @@ public final class Gateway {
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
         timing = poller.timing;
-        probe = new TripProbe(time, poller);
         expiry = new VenueExpiry(time, poller, queryTiming);
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
+        replies = new Replies(venue.name(), time, poller, expiry, reductions, listener);
     }
 
     public VenueTerms terms() {
@@ -277,7 +276,7 @@ public final class Gateway {
                 || watch.leftUnder != venue.finality()
                 || expiry.tooLateToWrite(watch)) {
             listener.count(RoutingEvent.INTENT_ABANDONED);
-            conclude(watch, ChildState.ABANDONED, 0, "never sent");
+            replies.conclude(watch, ChildState.ABANDONED, 0, "never sent");
             return;
         }
         bound.place(watch.venueOrder);
@@ -330,7 +329,7 @@ public final class Gateway {
         VenueReport.Found report = watch == null ? null : watch.expired;
         if (watch != null && report != null) {
             watch.expired = null;
-            pass(watch, report);
+            replies.pass(watch, report);
         }
     }
 
@@ -345,12 +344,8 @@ public final class Gateway {
         } else if (orderExpired && expiry.due(watch)) {
             poller.leaveToExpire(watch);
         } else if (watch.boundTo == null) { // A child that has not been written never will be.
-            logCancel(watch);
+            replies.logCancel(watch);
         }
-    }
-
-    private void logCancel(ChildWatch watch) {
-        listener.logCancel(watch.order, venue.name(), watch.venueOrder.childId(), () -> poller.cancel(watch));
     }
 
     /** The feed shows less at the child's price than we think it has there. Its fill may have been lost. */
@@ -390,7 +385,7 @@ public final class Gateway {
 
     /** The page is asked for again in any case. */
     public void pageRefused(Trouble trouble) {
-        trouble(trouble, true);
+        replies.trouble(trouble, true);
     }
 
     public void received(CorrectionPage page) {
@@ -402,7 +397,7 @@ public final class Gateway {
     public void learn(VenueReport.Found report) {
         ChildWatch watch = poller.watch(report.childId());
         if (watch == null || watch.boundTo == null) {
-            pass(watch, report);
+            replies.pass(watch, report);
         }
     }
 
@@ -417,131 +412,6 @@ public final class Gateway {
 
     public void received(VenueReport report) {
         clock(report.atMicros());
-        ChildWatch watch = poller.watch(report.childId());
-        if (isReply(report, watch)) {
-            poller.health.heard();
-        }
-        if (watch != null) {
-            poller.scheduler.heardOf(watch);
-        }
-        if (watch != null && watch.boundTo != null) {
-            // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
-            listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
-        } else if (report instanceof VenueReport.Found found) {
-            found(watch, found);
-        } else if (report instanceof VenueReport.Unclear unclear) {
-            unclear(watch, unclear);
-        } else if (watch != null && report instanceof VenueReport.Reduced reduced) {
-            reductions.confirmed(watch, reduced.size());
-        } else if (watch != null) {
-            notFound(watch, (VenueReport.NotFound) report);
-        }
-        poller.heardAside(report);
-    }
-
-    /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
-    private static boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
-        return !(report instanceof VenueReport.Found found)
-                || found.queryId() != 0
-                || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
-    }
-
-    private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
-        boolean answer = report.queryId() != 0;
-        if (answer) {
-            answered(
-                    watch,
-                    report.queryId(),
-                    report.atMicros(),
-                    report.asOfMicros(),
-                    report.executions().size());
-        } else {
-            if (report.state() != ChildState.REJECTED) {
-                poller.health.traded();
-            }
-            trouble(report.trouble(), false);
-            if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
-                probe.timed(watch.venueOrder, watch.writtenNs);
-            }
-        }
-        if (watch != null && expiry.canWait(watch, report)) {
-            poller.expired(watch, report);
-        } else {
-            pass(watch, report);
-        }
-    }
-
-    private void pass(@Nullable ChildWatch watch, VenueReport.Found report) {
-        boolean answer = report.queryId() != 0;
-        Child child = listener.report(venue.name(), report, watch == null ? 0 : watch.asked);
-        if (watch == null || child == null) {
-            return;
-        }
-        if (answer && !watch.acknowledged) {
-            listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
-        }
-        poller.heard(watch, child, answer);
-        if (watch.fills.heard(report)) {
-            poller.readOn(watch);
-        }
-        if (answer && watch.leftToExpire && !watch.ended) {
-            watch.leftToExpire = false;
-            logCancel(watch);
-        }
-    }
-
-    private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
-        answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
-        boolean ours = watch.covers(answer.queryId());
-        if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
-            listener.count(RoutingEvent.NOT_FOUND_FINAL);
-            poller.finality.gaveUp(answer.childId());
-            conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
-        } else {
-            watch.beyondProof = !watch.acknowledged && !poller.finality.cannotArrive(watch, Long.MAX_VALUE);
-            listener.count(RoutingEvent.NOT_FOUND_INCONCLUSIVE);
-        }
-    }
-
-    private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
-        trouble(reply.trouble(), reply.about() == About.QUERY);
-        if (reply.about() != About.QUERY) {
-            listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
-            if (watch != null) {
-                reductions.giveUp(watch, watch.reducingTo);
-            }
-            if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
-                poller.askAboutNow(watch);
-            }
-        }
-    }
-
-    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros, int fills) {
-        timing.answered(atMicros, asOfMicros);
-        poller.health.answered(queryId, fills);
-        probe.answered(queryId);
-        if (watch != null && queryId == watch.lastQueryId) {
-            probe.timed(watch.venueOrder, watch.lastQueryNs);
-        } else if (watch != null && watch.askedFirst(queryId)) {
-            timing.noticeSlowness(watch.firstQueryNs, time.nowNs());
-        }
-    }
-
-    private void trouble(Trouble trouble, boolean query) {
-        if (trouble == Trouble.RATE_LIMIT) {
-            listener.count(RoutingEvent.RATE_LIMITED);
-            poller.scheduler.overLimit(query, timing.usualRoundTripNs());
-        } else if (trouble == Trouble.HALTED) {
-            poller.health.halted();
-        }
-    }
-
-    private void conclude(ChildWatch watch, ChildState state, long asOfMicros, String reason) {
-        String childId = watch.venueOrder.childId();
-        forget(childId);
-        listener.report(
-                venue.name(),
-                new VenueReport.Found(childId, asOfMicros, 0, asOfMicros, state, 0, List.of(), Trouble.NONE, reason),
-                watch.asked);
+        replies.received(report);
     }
 }

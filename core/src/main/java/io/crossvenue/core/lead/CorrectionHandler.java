@@ -247,7 +247,7 @@ final class CorrectionHandler {
     private void book(Located found, VenueReport.Found report, Runnable done) {
         Order order = found.order;
         String venue = found.child.venue();
-        Command.Report command = Leader.command(order, found.child, report, 0);
+        Command.Report command = ChildReports.command(order, found.child, report, 0);
         if (!late(order, report.childId())) {
             gateways.apply(venue).learn(report);
         } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {

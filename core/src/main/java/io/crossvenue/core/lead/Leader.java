@@ -5,11 +5,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.correction.Stray;
-import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskChanges;
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.ledger.Command;
@@ -18,17 +14,12 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
@@ -72,6 +63,7 @@ public final class Leader {
     private final Routing routing;
     private final RestingOrders restingOrders;
     private final CorrectionHandler corrections;
+    private final ChildReports reports;
     private final StrayPrices strayPrices;
     private final QueryPace pace = new QueryPace();
     private final Map<String, Gateway> gateways = new LinkedHashMap<>();
@@ -143,6 +135,7 @@ public final class Leader {
         killSwitches =
                 new KillSwitches(proposals, decisions.endings, new NearestFirst(proposals, routing.recalls::distance));
         corrections = new CorrectionHandler(proposals, routing.ends, this::gateway, time, listener);
+        reports = new ChildReports(proposals, liquidity, routing, corrections, cancels, decisions, listener);
         admission = new Admission(proposals, liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
         strayPrices = new StrayPrices(liquidity::own);
@@ -221,13 +214,7 @@ public final class Leader {
         if (known == null) {
             Invariant.check(standby == null, "a standby has no dealings with venues");
             known = new Gateway(
-                    Objects.requireNonNull(ahead().desk().venue(venue)),
-                    shards,
-                    term,
-                    time,
-                    tactics,
-                    pace,
-                    new Reports());
+                    Objects.requireNonNull(ahead().desk().venue(venue)), shards, term, time, tactics, pace, reports);
             gateways.put(venue, known);
             known.corrections().start(corrections.readerFor(venue));
         }
@@ -317,13 +304,7 @@ public final class Leader {
         routing.effects.sent(order, child);
         gateway(child.venue()).committed(child.id());
         if (latest != null) {
-            stopIfOutgrown(latest);
-        }
-    }
-
-    private void stopIfOutgrown(Order order) {
-        if (order.isLarge() && !listener.mayGrow(order)) {
-            propose(new Command.StopOrder(order.number(), Stop.FILL_CAP, ""));
+            reports.stopIfOutgrown(latest);
         }
     }
 
@@ -399,19 +380,6 @@ public final class Leader {
         }
     }
 
-    /** The report in the prices of the order's own outcome. */
-    static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
-        Outcome listed = child.intent().listing().outcome();
-        List<Execution> executions = listed == order.terms().outcome()
-                ? report.executions()
-                : report.executions().stream()
-                        .map(each -> each.withPrice(
-                                listed.price(each.price(), order.terms().outcome())))
-                        .toList();
-        return new Command.Report(
-                order.number(), child.id(), report.state(), report.filled(), executions, queries, report.reason());
-    }
-
     private final class Changes implements Ledger.Listener {
         @Override
         public void changed(Order order) {
@@ -442,92 +410,6 @@ public final class Leader {
         @Override
         public void rulesChanged() {
             reconsider();
-        }
-    }
-
-    private final class Reports implements Gateway.Listener {
-        @Override
-        public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
-            long number = ahead().ids().number(OrderIds.parentOf(report.childId()));
-            Order order = ahead().orders().byNumber(number);
-            if (order == null || CorrectionHandler.late(order, report.childId())) {
-                corrections.report(venue, report);
-                return null;
-            }
-            if (report.tellsOfTrade() && order.hasTrimmed(venue, report.childId())) {
-                propose(new Command.Reinstate(number, venue, report.childId()));
-                order = proposals.order(number);
-            }
-            Child before = order.child(report.childId());
-            if (before == null || !before.venue().equals(venue)) {
-                return null;
-            }
-            if (report.cancelledOnRequest()) {
-                cancelledOnRequest(order, before);
-            } else if (report.state() == ChildState.FILLED) {
-                sizeAtVenue(order, before, report.filled());
-            }
-            propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
-            stopIfOutgrown(proposals.order(number));
-            Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
-            Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
-            if (after.state().ended() && !before.state().ended()) {
-                routing.ends.ended(order.number(), after, when);
-            } else if (before.state() == ChildState.PENDING && after.state() != ChildState.PENDING) {
-                routing.effects.acknowledged(order, after, when);
-            } else if (before.settled() && !after.settled()) {
-                gateway(venue).inherit(order, after);
-            }
-            return after;
-        }
-
-        @Override
-        public void logCancel(long order, String venue, String childId, Runnable send) {
-            Order open = ahead().orders().byNumber(order);
-            Child child = open == null ? null : open.child(childId);
-            if (open != null && child != null) {
-                routing.effects.cancelling(open, child);
-            }
-            cancels.log(order, venue, childId, send);
-        }
-
-        @Override
-        public void logReduction(long order, String childId, long size, Runnable send) {
-            cancels.logReduction(order, childId, size, send);
-        }
-
-        @Override
-        public boolean reduced(long number, String childId, long size) {
-            Order before = ahead().orders().byNumber(number);
-            if (before == null || !propose(new Command.ChildReduced(number, childId, size))) {
-                return false;
-            }
-            listener.count(RoutingEvent.CHILD_REDUCED);
-            liquidity.restingSizes.changed(before, proposals.order(number));
-            return true;
-        }
-
-        @Override
-        public boolean alwaysOrdered(String venue) {
-            return ahead().desk().history().stream()
-                    .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.PutVenues.class))
-                    .flatMap(put -> put.venues().stream())
-                    .allMatch(terms -> !terms.name().equals(venue) || terms.finality() == Finality.ORDERED);
-        }
-
-        @Override
-        public void waitChanged(long order) {
-            decisions.attend(order);
-        }
-
-        @Override
-        public void committed(long tookNs) {
-            routing.committed(tookNs);
-        }
-
-        @Override
-        public void count(RoutingEvent event) {
-            listener.count(event);
         }
     }
 }

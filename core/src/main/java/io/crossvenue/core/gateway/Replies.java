@@ -1,0 +1,171 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Judges what one venue's replies prove of its children (safety rules 3 and 4), and passes that on to the ledger. */
+final class Replies {
+    private final String venue;
+    private final Time time;
+    private final StatusPoller poller;
+    private final VenueExpiry expiry;
+    private final ChildReductions reductions;
+    private final Gateway.Listener listener;
+    private final TripProbe probe;
+
+    Replies(
+            String venue,
+            Time time,
+            StatusPoller poller,
+            VenueExpiry expiry,
+            ChildReductions reductions,
+            Gateway.Listener listener) {
+        this.venue = venue;
+        this.time = time;
+        this.poller = poller;
+        this.expiry = expiry;
+        this.reductions = reductions;
+        this.listener = listener;
+        probe = new TripProbe(time, poller);
+    }
+
+    void received(VenueReport report) {
+        ChildWatch watch = poller.watch(report.childId());
+        if (isReply(report, watch)) {
+            poller.health.heard();
+        }
+        if (watch != null) {
+            poller.scheduler.heardOf(watch);
+        }
+        if (watch != null && watch.boundTo != null) {
+            // Ours is not yet written. We have been deposed, and our successor gave the same id to a child of its own.
+            listener.count(RoutingEvent.SUCCESSORS_CHILD_HEARD_OF);
+        } else if (report instanceof VenueReport.Found found) {
+            found(watch, found);
+        } else if (report instanceof VenueReport.Unclear unclear) {
+            unclear(watch, unclear);
+        } else if (watch != null && report instanceof VenueReport.Reduced reduced) {
+            reductions.confirmed(watch, reduced.size());
+        } else if (watch != null) {
+            notFound(watch, (VenueReport.NotFound) report);
+        }
+        poller.heardAside(report);
+    }
+
+    /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
+    private static boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
+        return !(report instanceof VenueReport.Found found)
+                || found.queryId() != 0
+                || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
+    }
+
+    private void found(@Nullable ChildWatch watch, VenueReport.Found report) {
+        boolean answer = report.queryId() != 0;
+        if (answer) {
+            answered(
+                    watch,
+                    report.queryId(),
+                    report.atMicros(),
+                    report.asOfMicros(),
+                    report.executions().size());
+        } else {
+            if (report.state() != ChildState.REJECTED) {
+                poller.health.traded();
+            }
+            trouble(report.trouble(), false);
+            if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
+                probe.timed(watch.venueOrder, watch.writtenNs);
+            }
+        }
+        if (watch != null && expiry.canWait(watch, report)) {
+            poller.expired(watch, report);
+        } else {
+            pass(watch, report);
+        }
+    }
+
+    void pass(@Nullable ChildWatch watch, VenueReport.Found report) {
+        boolean answer = report.queryId() != 0;
+        Child child = listener.report(venue, report, watch == null ? 0 : watch.asked);
+        if (watch == null || child == null) {
+            return;
+        }
+        if (answer && !watch.acknowledged) {
+            listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
+        }
+        poller.heard(watch, child, answer);
+        if (watch.fills.heard(report)) {
+            poller.readOn(watch);
+        }
+        if (answer && watch.leftToExpire && !watch.ended) {
+            watch.leftToExpire = false;
+            logCancel(watch);
+        }
+    }
+
+    private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
+        answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
+        boolean ours = watch.covers(answer.queryId());
+        if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
+            listener.count(RoutingEvent.NOT_FOUND_FINAL);
+            poller.finality.gaveUp(answer.childId());
+            conclude(watch, ChildState.LOST, answer.asOfMicros(), "not found");
+        } else {
+            watch.beyondProof = !watch.acknowledged && !poller.finality.cannotArrive(watch, Long.MAX_VALUE);
+            listener.count(RoutingEvent.NOT_FOUND_INCONCLUSIVE);
+        }
+    }
+
+    private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
+        trouble(reply.trouble(), reply.about() == About.QUERY);
+        if (reply.about() != About.QUERY) {
+            listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
+            if (watch != null) {
+                reductions.giveUp(watch, watch.reducingTo);
+            }
+            if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
+                poller.askAboutNow(watch);
+            }
+        }
+    }
+
+    private void answered(@Nullable ChildWatch watch, long queryId, long atMicros, long asOfMicros, int fills) {
+        poller.timing.answered(atMicros, asOfMicros);
+        poller.health.answered(queryId, fills);
+        probe.answered(queryId);
+        if (watch != null && queryId == watch.lastQueryId) {
+            probe.timed(watch.venueOrder, watch.lastQueryNs);
+        } else if (watch != null && watch.askedFirst(queryId)) {
+            poller.timing.noticeSlowness(watch.firstQueryNs, time.nowNs());
+        }
+    }
+
+    void trouble(Trouble trouble, boolean query) {
+        if (trouble == Trouble.RATE_LIMIT) {
+            listener.count(RoutingEvent.RATE_LIMITED);
+            poller.scheduler.overLimit(query, poller.timing.usualRoundTripNs());
+        } else if (trouble == Trouble.HALTED) {
+            poller.health.halted();
+        }
+    }
+
+    void conclude(ChildWatch watch, ChildState state, long asOfMicros, String reason) {
+        String childId = watch.venueOrder.childId();
+        poller.forget(childId);
+        listener.report(
+                venue,
+                new VenueReport.Found(childId, asOfMicros, 0, asOfMicros, state, 0, List.of(), Trouble.NONE, reason),
+                watch.asked);
+    }
+
+    void logCancel(ChildWatch watch) {
+        listener.logCancel(watch.order, venue, watch.venueOrder.childId(), () -> poller.cancel(watch));
+    }
+}

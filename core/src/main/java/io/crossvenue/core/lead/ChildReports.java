@@ -1,0 +1,152 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.correction.EarlyPrices;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.market.Moment;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns what a leader's gateways learn of children into commands, and tells routing of it. */
+final class ChildReports implements Gateway.Listener {
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Routing routing;
+    private final CorrectionHandler corrections;
+    private final CancelLog cancels;
+    private final Decisions decisions;
+    private final Leader.Listener listener;
+
+    ChildReports(
+            Proposals proposals,
+            Liquidity liquidity,
+            Routing routing,
+            CorrectionHandler corrections,
+            CancelLog cancels,
+            Decisions decisions,
+            Leader.Listener listener) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.routing = routing;
+        this.corrections = corrections;
+        this.cancels = cancels;
+        this.decisions = decisions;
+        this.listener = listener;
+    }
+
+    /** The report in the prices of the order's own outcome. */
+    static Command.Report command(Order order, Child child, VenueReport.Found report, int queries) {
+        Outcome listed = child.intent().listing().outcome();
+        List<Execution> executions = listed == order.terms().outcome()
+                ? report.executions()
+                : report.executions().stream()
+                        .map(each -> each.withPrice(
+                                listed.price(each.price(), order.terms().outcome())))
+                        .toList();
+        return new Command.Report(
+                order.number(), child.id(), report.state(), report.filled(), executions, queries, report.reason());
+    }
+
+    void stopIfOutgrown(Order order) {
+        if (order.isLarge() && !listener.mayGrow(order)) {
+            proposals.propose(new Command.StopOrder(order.number(), Stop.FILL_CAP, ""));
+        }
+    }
+
+    @Override
+    public @Nullable Child report(String venue, VenueReport.Found report, int queries) {
+        long number = proposals.ledger().ids().number(OrderIds.parentOf(report.childId()));
+        Order order = proposals.ledger().orders().byNumber(number);
+        if (order == null || CorrectionHandler.late(order, report.childId())) {
+            corrections.report(venue, report);
+            return null;
+        }
+        if (report.tellsOfTrade() && order.hasTrimmed(venue, report.childId())) {
+            proposals.propose(new Command.Reinstate(number, venue, report.childId()));
+            order = proposals.order(number);
+        }
+        Child before = order.child(report.childId());
+        if (before == null || !before.venue().equals(venue)) {
+            return null;
+        }
+        if (report.cancelledOnRequest()) {
+            cancels.cancelledOnRequest(order, before);
+        } else if (report.state() == ChildState.FILLED) {
+            cancels.sizeAtVenue(order, before, report.filled());
+        }
+        proposals.propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
+        stopIfOutgrown(proposals.order(number));
+        Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
+        Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
+        if (after.state().ended() && !before.state().ended()) {
+            routing.ends.ended(order.number(), after, when);
+        } else if (before.state() == ChildState.PENDING && after.state() != ChildState.PENDING) {
+            routing.effects.acknowledged(order, after, when);
+        } else if (before.settled() && !after.settled()) {
+            liquidity.gateway(venue).inherit(order, after);
+        }
+        return after;
+    }
+
+    @Override
+    public void logCancel(long order, String venue, String childId, Runnable send) {
+        Order open = proposals.ledger().orders().byNumber(order);
+        Child child = open == null ? null : open.child(childId);
+        if (open != null && child != null) {
+            routing.effects.cancelling(open, child);
+        }
+        cancels.log(order, venue, childId, send);
+    }
+
+    @Override
+    public void logReduction(long order, String childId, long size, Runnable send) {
+        cancels.logReduction(order, childId, size, send);
+    }
+
+    @Override
+    public boolean reduced(long number, String childId, long size) {
+        Order before = proposals.ledger().orders().byNumber(number);
+        if (before == null || !proposals.propose(new Command.ChildReduced(number, childId, size))) {
+            return false;
+        }
+        listener.count(RoutingEvent.CHILD_REDUCED);
+        liquidity.restingSizes.changed(before, proposals.order(number));
+        return true;
+    }
+
+    @Override
+    public boolean alwaysOrdered(String venue) {
+        return proposals.ledger().desk().history().stream()
+                .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.PutVenues.class))
+                .flatMap(put -> put.venues().stream())
+                .allMatch(terms -> !terms.name().equals(venue) || terms.finality() == Finality.ORDERED);
+    }
+
+    @Override
+    public void waitChanged(long order) {
+        decisions.attend(order);
+    }
+
+    @Override
+    public void committed(long tookNs) {
+        routing.committed(tookNs);
+    }
+
+    @Override
+    public void count(RoutingEvent event) {
+        listener.count(event);
+    }
+}
