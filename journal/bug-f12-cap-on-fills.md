@@ -4,9 +4,9 @@
 
 **Cause.** An order holds all its fills and their children, so both had a fixed count, however much memory was free.
 
-**Narrowed, not closed.** One bound in bytes replaces both counts. Past 10,000 fills or 5,000 children, an order goes on while it weighs under 1/256 of the heap, at most 16 MB, and its shard is within its budget.
-With 4 GB that is about 83,000 fills, or 37,000 children with a fill each. With 512 MB it is what it was. The order then ends as `fill-cap`, so that its trader can send the rest, and never pauses for good.
-The share is small because each answer and each stream holds the whole order as text. The ledger's ceiling on children goes with `LedgerRules.FROM_0_4`, and so does the 409 for an amendment at 4,900.
+**Narrowed, not closed.** One bound in bytes replaces both counts. Past 10,000 fills or 5,000 children, an order goes on while it weighs under 1/128 of the heap, at most 16 MB, and its shard is within its budget.
+With the default 2 GB that is about 83,000 fills, or 37,000 children with a fill each. With 512 MB it is about 21,000. The order then ends as `fill-cap`, so that its trader can send the rest, and never pauses for good.
+The share is small because each answer and each stream holds the whole order as text. It was first 1/256, on the wrong belief that the default heap is 4 GB, and the staged case failed on its 512 MB. The ledger's ceiling on children goes with `LedgerRules.FROM_0_4`, and so does the 409 for an amendment at 4,900.
 Finding a child in a trimmed order was a scan, which would have made an export quadratic. It is now a binary search.
 
 **Why a bound remains.** Moving old fills to the archive was worked through against the code, and not built:

@@ -95,6 +95,7 @@ class ManyFillsTest {
     }
 
     private Order afterFills(int singles) {
+        routers.nodes.forEach(node -> node.machine.setHeapBytes(1L << 30));
         Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.GTC, 0);
         routers.ask(front -> front.submit(key("o"), resting));
         routers.runFor(100);

@@ -18,7 +18,7 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
     /** An order that weighs this much has been amended many times. */
     private static final long HEAVY_BYTES = 16 << 10;
 
-    private static final int ORDERS_SHARE_OF_HEAP = 256;
+    private static final int ORDERS_SHARE_OF_HEAP = 128;
 
     /** The children and steps of an order of this weight still fit in one log entry, as its corrections need. */
     private static final long ORDER_BYTES_MAX = 16 << 20;
