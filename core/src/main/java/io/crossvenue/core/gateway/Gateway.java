@@ -34,6 +34,9 @@ public final class Gateway {
     /** Allows for jitter on a venue whose round trip is very short. */
     private static final long ARRIVAL_MARGIN_NS = 10 * Time.MILLIS;
 
+    /** With its share of queries and second tries. */
+    private static final double MESSAGES_PER_CHILD = 1.5;
+
     private final Time time;
     private final Listener listener;
     private final int shards;
@@ -158,6 +161,11 @@ public final class Gateway {
                 || !poller.health.justDropped();
     }
 
+    /** How long it would take to send the venue so many children, and to hear of the last. */
+    public long servingNs(int children) {
+        return (long) (children * MESSAGES_PER_CHILD * 1e9 / messagesPerSec()) + timing.usualRoundTripNs();
+    }
+
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */
     public long firstArrivalMicros() {
         return timing.venueMicros(time.nowNs());
@@ -172,8 +180,14 @@ public final class Gateway {
         return poller.session() != null;
     }
 
-    public boolean cancelAwaitsLogon() {
-        return poller.cancelAwaitsLogon;
+    /** A path can pass a logon and nothing larger, so after a session that ended unanswered, only a reply shows contact. */
+    public boolean inContact() {
+        return loggedOn() && !poller.health.stillUnanswered();
+    }
+
+    /** It means something only while there is no contact. */
+    public boolean cancelAwaitsContact() {
+        return poller.cancelAwaitsContact;
     }
 
     /** Whether the venue has lately refused a child or a cancel for a halt, and carried out none since. */

@@ -41,7 +41,7 @@ final class StatusPoller {
     /** When the venue last sent anything, if only a heartbeat. */
     long contactNs;
 
-    boolean cancelAwaitsLogon;
+    boolean cancelAwaitsContact;
 
     private final Time time;
     private final QueryTiming queryTiming;
@@ -230,7 +230,7 @@ final class StatusPoller {
         if (!watch.equals(watches.get(watch.venueOrder.childId())) || watch.ended) {
             return;
         }
-        cancelAwaitsLogon = session == null;
+        cancelAwaitsContact = true;
         if (session != null) {
             scheduler.cancel(watch);
         } else if (watch.alarm == null) {
@@ -270,7 +270,6 @@ final class StatusPoller {
     /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
     boolean connected(VenueConnection connection, long venueMicros) {
         session = connection;
-        cancelAwaitsLogon = false;
         logonNs = time.nowNs();
         logonMicros = venueMicros;
         health.connected();
@@ -287,8 +286,9 @@ final class StatusPoller {
         health.disconnected();
         scheduler.clear();
         resting.disconnected();
+        cancelAwaitsContact = false;
         for (ChildWatch watch : written()) {
-            cancelAwaitsLogon |= watch.cancelCommitted && !watch.ended;
+            cancelAwaitsContact |= watch.cancelCommitted && !watch.ended;
             if (watch.alarm == null) {
                 await(watch, Gateway.STUCK_NS);
             }

@@ -29,6 +29,7 @@ final class VenueHealth {
     private long haltShownUntilNs;
     private long unansweredSinceNs;
     private int unanswered;
+    private boolean endedUnanswered;
     private long askedId;
     private long answeredId;
     private AnswerWindow answers;
@@ -70,12 +71,13 @@ final class VenueHealth {
         connected = true;
         answeredId = askedId;
         answers = new AnswerWindow(time);
-        heard();
+        unanswered = 0;
     }
 
     void disconnected() {
         if (connected) {
             awaitedUntilNs = time.nowNs() + LOGON_AWAITED_NS;
+            endedUnanswered = unanswered > 0;
         }
         connected = false;
         expectedUntilNs = time.nowNs() + RECONNECT_NS;
@@ -113,11 +115,17 @@ final class VenueHealth {
 
     void heard() {
         unanswered = 0;
+        endedUnanswered = false;
+    }
+
+    /** Whether the last session ended with messages unanswered, and this one's have had no reply either. */
+    boolean stillUnanswered() {
+        return endedUnanswered && unanswered > 0;
     }
 
     /** Nothing to wait for any more, so only a new child can show whether the venue is back. */
     void idle() {
-        unanswered = 0;
+        heard();
     }
 
     void halted() {

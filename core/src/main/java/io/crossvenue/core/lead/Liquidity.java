@@ -200,11 +200,27 @@ final class Liquidity {
      * Whether an order that may wait this long plans on the book's size. It does not if the older orders that wait there
      * need all of the venue's messages in that time. Quotes and orders both go by it.
      */
-    boolean counts(Book book, long order, long waitNs) {
+    boolean counts(Book book, Terms terms, long order, long waitNs) {
         return ready(book)
                 || (expected(book)
                         && gateway(book).worthWaiting(waitNs)
+                        && (gateway(book).outOfMessages() || waitNs > fallbackNs(book.contract(), terms))
                         && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
+    }
+
+    /**
+     * How long the other venues need to serve all the orders that wait, should what they wait for never come. A venue
+     * that is only out of messages is sure to come, and needs no such allowance.
+     */
+    private long fallbackNs(String contract, Terms terms) {
+        long longestNs = 0;
+        for (Book book : books(contract, terms)) {
+            if (showsWithinLimit(book, terms)
+                    && (ready(book) || (expected(book) && gateway(book).outOfMessages()))) {
+                longestNs = Math.max(longestNs, gateway(book).servingNs(queues.waiting));
+            }
+        }
+        return longestNs;
     }
 
     /** A turn after every one so far. */
@@ -233,12 +249,12 @@ final class Liquidity {
     }
 
     /** What the books whose feeds have just broken had for the order. It is all in doubt. */
-    List<Offer> staleOffers(Order order, long wanted) {
+    List<Offer> staleOffers(Order order, long wanted, long waitNs) {
         Terms terms = order.terms();
         Side taker = terms.yesSide();
         List<Offer> offers = new ArrayList<>(0);
         for (Book book : books(order)) {
-            Offer offer = justBroke(book) && !terms.options().postOnly()
+            Offer offer = justBroke(book) && !terms.options().postOnly() && waitNs > fallbackNs(book.contract(), terms)
                     ? Offer.of(
                             book,
                             book.staleSide(taker.opposite()),

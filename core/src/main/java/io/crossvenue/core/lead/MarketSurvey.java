@@ -90,7 +90,7 @@ final class MarketSurvey {
     }
 
     boolean inReach(Book book, Terms terms) {
-        return liquidity.counts(book, VenueQueues.NEWEST, OrderWork.waitForNs(terms, proposals.atMicros()))
+        return liquidity.counts(book, terms, VenueQueues.NEWEST, OrderWork.waitForNs(terms, proposals.atMicros()))
                 && liquidity.gateway(book).expiry().mayTake(terms, OrderWork.firstRoundNs(terms));
     }
 }

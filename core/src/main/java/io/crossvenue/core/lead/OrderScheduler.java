@@ -43,7 +43,8 @@ final class OrderScheduler {
 
     /** Whether the book's size counts in the order's split: it is usable, or the order has time to wait until it is. */
     boolean counts(Order order, OrderWork work, Book book) {
-        return liquidity.counts(book, order.number(), work.waitLeftNs(order, time)) && mayTake(order, work, book);
+        return liquidity.counts(book, order.terms(), order.number(), work.waitLeftNs(order, time))
+                && mayTake(order, work, book);
     }
 
     /** Whether a venue that should soon take children again has size for the order, however many others wait for it. */

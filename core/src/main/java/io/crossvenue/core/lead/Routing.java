@@ -257,7 +257,7 @@ final class Routing {
         }
         List<Offer> offers =
                 new ArrayList<>(aside.choose(order, work, wanted, counts, turn).offers());
-        offers.addAll(liquidity.staleOffers(order, wanted));
+        offers.addAll(liquidity.staleOffers(order, wanted, work.waitLeftNs(order, time)));
         return offers;
     }
 

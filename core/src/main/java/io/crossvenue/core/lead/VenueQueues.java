@@ -13,6 +13,9 @@ final class VenueQueues {
 
     private final Map<String, List<Long>> queues = new HashMap<>();
 
+    /** How many orders have a share that waits, for a venue or for a doubt. */
+    int waiting;
+
     void join(String venue, long order) {
         List<Long> queue = queues.computeIfAbsent(venue, name -> new ArrayList<>());
         int found = Collections.binarySearch(queue, order);

@@ -22,7 +22,6 @@ final class WaitingShares {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Time time;
-    private int waiting;
 
     /** One order's wait, from its first look to its last. */
     static final class Share {
@@ -45,7 +44,7 @@ final class WaitingShares {
 
     /** How many orders have a share that waits. */
     int waiting() {
-        return waiting;
+        return liquidity.queues.waiting;
     }
 
     /** Whether a share of the order began to wait less than this long ago. */
@@ -67,7 +66,7 @@ final class WaitingShares {
     void endUnlessRenewed(OrderWork work) {
         if (work.share != null && !work.share.waits) {
             work.share = null;
-            waiting--;
+            liquidity.queues.waiting--;
         } else if (work.share != null && !work.share.doubts) {
             work.share.doubtsSinceNs = OrderWork.NEVER;
         }
@@ -113,10 +112,10 @@ final class WaitingShares {
         if (share == null) {
             share = new Share(time.nowNs());
             work.share = share;
-            waiting++;
+            liquidity.queues.waiting++;
         }
         share.waits = true;
-        long lookNs = LOOK_NS * (1 + waiting / WAITING_PER_LOOK);
+        long lookNs = LOOK_NS * (1 + waiting() / WAITING_PER_LOOK);
         long leftNs = work.waitLeftNs(order, time);
         scheduler.later(order, work, leftNs > 0 ? Math.min(lookNs, leftNs) : lookNs);
         return share;

@@ -46,6 +46,20 @@ class FarVenueTest {
     }
 
     @Test
+    void anOrderStopsWaitingForABrokenFeedInTimeToReachAFarVenue() {
+        shard = new TestShard(Finality.DEADLINE);
+        learnTheTrip();
+        shard.b.asks(4_900, 1_000_000);
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+
+        long order = shard.submit(workingFor(700));
+        shard.waitMillis(700);
+
+        assertThat(venuesOf(order)).containsExactly("A");
+    }
+
+    @Test
     void noChildRestsWhereItWouldArriveAfterTheExpiry() {
         learnTheTrip();
 

@@ -3,7 +3,10 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.OrderOptions;
@@ -81,6 +84,41 @@ class SickVenueTest {
         long order = shard.submit(terms.with(terms.options().withWorkForMillis(2_000)));
 
         assertThat(venuesOf(order)).containsExactly("B");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 5000", "false, 2000"})
+    void aCrowdStopsWaitingInTimeForTheOtherVenuesMessageLimit(boolean stalled, int workForMillis) {
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("B", Finality.ORDERED, 100, 100, 0, Fees.FREE))));
+        shard.a.feedCatchesUp();
+        if (stalled) {
+            leaveUnanswered(30);
+            shard.waitMillis(200);
+        } else {
+            shard.market.feed("A").broke();
+        }
+        Terms terms = TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
+        for (int i = 0; i < 150; i++) {
+            shard.submit(terms.with(terms.options().withWorkForMillis(workForMillis)));
+        }
+
+        for (int millis = 0, told = 0; millis < workForMillis; millis += 2) {
+            for (; told < shard.b.orders.size(); told++) {
+                shard.b.says(new VenueReport.Found(
+                        shard.b.orders.get(told).childId(),
+                        shard.b.now(),
+                        0,
+                        shard.b.now(),
+                        ChildState.FILLED,
+                        100,
+                        List.of(fill("b" + told, 100)),
+                        Trouble.NONE,
+                        ""));
+            }
+            shard.waitMillis(2);
+        }
+
+        assertThat(shard.b.orders).hasSize(150);
     }
 
     @Test

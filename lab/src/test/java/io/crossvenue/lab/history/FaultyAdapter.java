@@ -10,8 +10,11 @@ import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.venuefix.FixAdapter;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** One router's built-in adapter, with troubles that a test can cause at alder. */
@@ -21,6 +24,9 @@ final class FaultyAdapter extends ForwardingAdapter {
 
     /** While this is set, its order sessions close, and new ones close before their logon. */
     boolean orderPortCut;
+
+    /** While this is set, its order sessions log on, but close 3 s after a cancel or query, none of which they write. */
+    boolean passesOnlyLogons;
 
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
@@ -36,7 +42,17 @@ final class FaultyAdapter extends ForwardingAdapter {
         }
         OrderSession session = super.openOrders(watched("orders", venue), shard, listener);
         venue.loop().schedule(0, () -> cutWhenAsked(venue.loop(), session));
-        return watched("orders", OrderSession.class, session);
+        return watched("orders", OrderSession.class, losingMessages(venue.loop(), session));
+    }
+
+    private OrderSession losingMessages(Loop loop, OrderSession session) {
+        return proxy(OrderSession.class, (proxy, method, given) -> {
+            if (passesOnlyLogons && List.of("cancel", "query").contains(method.getName())) {
+                loop.schedule(3_000_000_000L, session::close);
+                return null;
+            }
+            return call(method, session, given);
+        });
     }
 
     @Override
@@ -73,18 +89,25 @@ final class FaultyAdapter extends ForwardingAdapter {
     }
 
     private <T> T watched(String session, Class<T> type, T target) {
-        return type.cast(Proxy.newProxyInstance(
-                type.getClassLoader(), new Class<?>[] {type}, (proxy, method, given) -> {
-                    step(session + "." + method.getName());
-                    if (cannotList && method.getName().equals("guarantees")) {
-                        return new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), false, true);
-                    }
-                    try {
-                        return method.invoke(target, given);
-                    } catch (InvocationTargetException e) {
-                        throw e.getCause();
-                    }
-                }));
+        return proxy(type, (proxy, method, given) -> {
+            step(session + "." + method.getName());
+            if (cannotList && method.getName().equals("guarantees")) {
+                return new Guarantees(Guarantees.ALL.finalities(), Guarantees.ALL.selfTrades(), false, true);
+            }
+            return call(method, target, given);
+        });
+    }
+
+    private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+        return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+    }
+
+    private static Object call(Method method, Object target, Object[] given) throws Throwable {
+        try {
+            return method.invoke(target, given);
+        } catch (InvocationTargetException e) {
+            throw e.getCause();
+        }
     }
 
     private void step(String name) {

@@ -31,6 +31,21 @@ class OrderPortTest {
         assertThat(able.status().term()).isEqualTo(term);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeaderWhosePathPassesOnlyLogonsHandsOver(boolean feedFrozen) {
+        restOnAlder();
+        if (feedFrozen) {
+            routers.play(new VenueEvent.FeedFreeze(null));
+        }
+        adapters.get(leader.id).passesOnlyLogons = true;
+
+        routers.cancel("resting");
+
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.leader()).isNotSameAs(leader);
+    }
+
     @Test
     void aCancelMovesTheLeadAlthoughNobodyHearsTheVenuesFeed() {
         restOnAlder();

@@ -173,8 +173,8 @@ public final class LeaderTerm implements Leader.Listener, Time {
         List<String> cancelsWaiting = new ArrayList<>();
         for (String venue : sessions.keySet()) {
             Gateway gateway = leader.gateway(venue);
-            (gateway.loggedOn() ? on : off).add(venue);
-            if (gateway.cancelAwaitsLogon()) {
+            (gateway.inContact() ? on : off).add(venue);
+            if (gateway.cancelAwaitsContact()) {
                 cancelsWaiting.add(venue);
             }
         }

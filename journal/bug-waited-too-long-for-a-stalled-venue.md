@@ -1,0 +1,15 @@
+# Orders waited for a stalled venue until no other could serve them
+
+**Found by** a model-run tester of the record.
+
+**How it showed.** The cheapest venue stalled, or its feed froze. Of 200 `ioc` orders, about half ended with nothing, although a venue of 100 messages a second had enough for all. One order of 1.5 s got nothing beside a venue 300 ms away.
+
+**Cause.** Waiting for a better price brought this in. Each wait ended a fixed 500 ms before the order did, whatever the next best venue needed. An earlier fix had mended only the wait for a dropped session.
+
+**Fix.** A wait for something that may never come (a silent venue, a logon or a broken feed) ends earlier by `Liquidity.fallbackNs`: a round trip of the slowest venue that could take the order instead, plus one and a half
+of its messages for each order that waits on the shard. It is worked out at each look, so a growing crowd gives up sooner. A venue that is only out of messages is sure to come, and is waited for as before.
+Giving every such wait half of the order's time was simpler, but fails for a larger crowd or a farther venue.
+
+**Cost.** An order can pay the next best price although the cheaper venue returns in time. The crowd is the whole shard's, so that errs towards filling. A venue that has never been timed counts as 50 ms away.
+
+**Test.** `SickVenueTest.aCrowdStopsWaitingInTimeForTheOtherVenuesMessageLimit` and `FarVenueTest.anOrderStopsWaitingForABrokenFeedInTimeToReachAFarVenue`.
