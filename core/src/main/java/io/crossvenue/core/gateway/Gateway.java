@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One leader's dealings with one venue. It sends each child at most once (safety rule 2). A {@link StatusPoller}
- * does the asking, and {@link Replies} judges the answers. It lives for one term.
+ * does the asking, and {@link ReplyJudge} judges the answers. It lives for one term.
  */
 public final class Gateway {
     /** An order shows as paused once a child has waited this long for an answer. */
@@ -46,7 +46,7 @@ public final class Gateway {
     private final MassStatus massStatus;
     private final CorrectionPoller corrections;
     private final ChildReductions reductions;
-    private final Replies replies;
+    private final ReplyJudge replies;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -95,7 +95,7 @@ public final class Gateway {
         corrections = new CorrectionPoller(time, poller);
         massStatus = new MassStatus(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
-        replies = new Replies(venue.name(), time, poller, expiry, reductions, listener);
+        replies = new ReplyJudge(venue.name(), time, poller, expiry, reductions, listener);
     }
 
     public VenueTerms terms() {

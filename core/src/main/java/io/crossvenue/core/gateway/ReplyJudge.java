@@ -11,7 +11,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what one venue's replies prove of its children (safety rules 3 and 4), and passes that on to the ledger. */
-final class Replies {
+final class ReplyJudge {
     private final String venue;
     private final Time time;
     private final StatusPoller poller;
@@ -20,7 +20,7 @@ final class Replies {
     private final Gateway.Listener listener;
     private final TripProbe probe;
 
-    Replies(
+    ReplyJudge(
             String venue,
             Time time,
             StatusPoller poller,
