@@ -36,6 +36,15 @@ public record Placement(long version, List<Member> routers, List<ShardPlacement>
                 .toList();
     }
 
+    /** The retired routers that have no replica left. */
+    public List<Integer> retired() {
+        List<Integer> inUse = inUse();
+        return IntStream.range(0, routers.size())
+                .filter(router -> !inUse.contains(router))
+                .boxed()
+                .toList();
+    }
+
     /** The clock keeps a cluster that was restored from backups from using a version twice. */
     public long nextVersion(long wallMicros) {
         return Math.max(version + 1, wallMicros / 1_000);

@@ -258,6 +258,23 @@ class MoveTest {
         six.commit(10).awaitReady();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 6})
+    void oneSurvivorRestoresAClusterThatHasRetiredAllButThreeOfItsFirstRouters(int routers) {
+        Cluster shrunk = new Cluster(1, routers, 1, 3, Cluster.SMALL).startAll().commit(50);
+        IntStream.range(3, routers).forEach(router -> change(shrunk, 0, now -> PlacementPlanner.retire(now, router)));
+        shrunk.warm();
+        IntStream.range(0, routers).forEach(router -> shrunk.machine(router).powerOff());
+        List.of(1, 2).forEach(router -> shrunk.machine(router).disk().erase());
+
+        FOUNDERS.forEach(shrunk::start);
+        shrunk.world.runFor(Duration.ofSeconds(3));
+
+        assertThat(shrunk.status(0).waitingFor()).endsWith("--accept-loss");
+        shrunk.vouch(0, 0);
+        assertThat(shrunk.commit(10).awaitReady().ledger(1).count).isGreaterThanOrEqualTo(60);
+    }
+
     /** A dial to a machine that is off hangs, so the moment of the start matters. */
     @ParameterizedTest
     @ValueSource(ints = {0, 150, 450, 850})

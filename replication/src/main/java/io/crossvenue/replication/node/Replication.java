@@ -190,7 +190,7 @@ public final class Replication implements AutoCloseable {
                 ? NextStep.after(
                         "the cluster's identity; every disk is empty, and only init creates a cluster",
                         NextStep.RESTORE_A_BACKUP)
-                : "the cluster's identity, since this disk is empty, from " + port.explain(membership.others());
+                : "the cluster's identity, since this disk is empty, from " + port.explainTellers();
         return new ReplicaStatus("recovering", 0, -1, 0, false, waitingFor);
     }
 

@@ -39,6 +39,7 @@ final class Directory {
     private final SeatContest contest = new SeatContest();
     private final Map<Integer, String> loggedRefusals = new TreeMap<>();
     private final Map<Integer, String> toldIdentities = new TreeMap<>();
+    private final Set<Integer> toldRetired = new TreeSet<>();
     private final Set<Integer> cutFrom = ConcurrentHashMap.newKeySet();
     private @Nullable Identity identity;
     private long identifiedAtNs;
@@ -133,7 +134,7 @@ final class Directory {
         if (elsewhere && !hello.identity().isEmpty() && hello.seat() < seatOf(from)) {
             host.count(ReplicationEvent.PEER_REFUSED);
             String why = "router " + from + LinkFailure.REPLACED + addressOf(from);
-            return new HelloReply(why, "", List.copyOf(replacements.values()), holderAbsent);
+            return new HelloReply(why, "", List.copyOf(replacements.values()), holderAbsent, List.of());
         } else if (elsewhere
                 && (!holderAbsent || mayYetDialIn(from))
                 && !hello.admitted()
@@ -143,7 +144,11 @@ final class Directory {
             return refuse("router " + from + LinkFailure.RUNNING + addressOf(from));
         } else if (hello.identity().isEmpty()) {
             return new HelloReply(
-                    LinkFailure.OWN_DISK_IS_EMPTY, identity.cluster(), List.copyOf(replacements.values()));
+                    LinkFailure.OWN_DISK_IS_EMPTY,
+                    identity.cluster(),
+                    List.copyOf(replacements.values()),
+                    false,
+                    placement.get().retired());
         }
         if (hello.seat() > 0 && hello.seat() >= seatOf(from)) {
             note(new Identity.Replacement(from, hello.seat(), address));
@@ -158,6 +163,7 @@ final class Directory {
         helloReply.replacements().forEach(this::hear);
         if (helloReply.identity().matches(Identity.PATTERN)) {
             toldIdentities.put(router, helloReply.identity());
+            toldRetired.addAll(helloReply.retired());
         } else if (!trouble.text().equals(LinkFailure.NOT_SERVING)
                 && !helloReply.refusal().equals(loggedRefusals.put(router, helloReply.refusal()))) {
             LOG.warn("No link to {}", describe(router));
@@ -190,6 +196,13 @@ final class Directory {
         return presences.getOrDefault(router, 0) > 0;
     }
 
+    /** The routers whose word on the identity counts: all but those that are said to be retired and have given none. */
+    synchronized List<Integer> tellers() {
+        return membership.others().stream()
+                .filter(router -> !toldRetired.contains(router) || toldIdentities.containsKey(router))
+                .toList();
+    }
+
     synchronized boolean wasReplaced() {
         return contest.everRefused();
     }
@@ -209,17 +222,17 @@ final class Directory {
     }
 
     /**
-     * An empty disk takes the identity that half of the other routers have told it, or all that are not empty too. Enough
+     * An empty disk takes the identity that half of the other routers have told it, or all that are neither empty nor retired. Enough
      * routers to run a shard will also do, since the rest may have been retired.
      */
     private void learnIdentity() {
         int enough = Math.min(membership.founders() / 2, Math.max(2, membership.replicas() / 2 + 1));
         for (String cluster : toldIdentities.values()) {
-            boolean unopposed = membership.others().stream()
+            boolean unopposed = tellers().stream()
                     .allMatch(router -> cluster.equals(toldIdentities.get(router))
                             || troubleWith(router).text().equals(LinkFailure.ITS_DISK_IS_EMPTY));
-            int tellers = Collections.frequency(toldIdentities.values(), cluster);
-            if (!learned && (unopposed || tellers >= enough)) {
+            int told = Collections.frequency(toldIdentities.values(), cluster);
+            if (!learned && (unopposed || told >= enough)) {
                 learned = true;
                 onNews.accept(seated(cluster));
             }

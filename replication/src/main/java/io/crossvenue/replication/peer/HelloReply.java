@@ -11,11 +11,17 @@ import java.util.stream.Stream;
  * @param refusal empty if the link is open
  * @param identity told only to a router that asked for it
  * @param replacements those that the answering router knows of, by which two new machines find each other
- * @param holderAbsent to a router that was replaced: its replacement has no link here. It takes a byte only if true.
+ * @param holderAbsent to a router that was replaced: its replacement has no link here. It takes a byte only if it is true, or more follows.
+ * @param retired told with the identity: the routers that need not confirm it
  */
-record HelloReply(String refusal, String identity, List<Identity.Replacement> replacements, boolean holderAbsent) {
+record HelloReply(
+        String refusal,
+        String identity,
+        List<Identity.Replacement> replacements,
+        boolean holderAbsent,
+        List<Integer> retired) {
     HelloReply(String refusal, String identity, List<Identity.Replacement> replacements) {
-        this(refusal, identity, replacements, false);
+        this(refusal, identity, replacements, false, List.of());
     }
 
     static HelloReply refused(String why) {
@@ -33,9 +39,10 @@ record HelloReply(String refusal, String identity, List<Identity.Replacement> re
             bytes.putInt(replacements.size());
             replacements.forEach(
                     other -> Hello.putAddress(bytes.putInt(other.router()).putLong(other.seat()), other.address()));
-            if (holderAbsent) {
-                bytes.put(BinaryFields.flag(true));
+            if (holderAbsent || !retired.isEmpty()) {
+                bytes.put(BinaryFields.flag(holderAbsent));
             }
+            retired.forEach(bytes::putInt);
         });
     }
 
@@ -51,6 +58,9 @@ record HelloReply(String refusal, String identity, List<Identity.Replacement> re
                                         Hello.address(bytes)))
                                 .limit(BinaryFields.natural(bytes))
                                 .toList(),
-                        bytes.hasRemaining() && BinaryFields.flag(bytes)));
+                        bytes.hasRemaining() && BinaryFields.flag(bytes),
+                        Stream.generate(() -> BinaryFields.natural(bytes))
+                                .limit(bytes.remaining() / Integer.BYTES)
+                                .toList()));
     }
 }

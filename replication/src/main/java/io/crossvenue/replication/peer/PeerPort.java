@@ -183,6 +183,11 @@ public final class PeerPort implements Peers {
         return NextStep.after(describe(routers), first.getKey().step(membership.self(), first.getValue()));
     }
 
+    /** {@link #explain} for the routers from which an empty disk needs the cluster's identity. */
+    public String explainTellers() {
+        return explain(directory.tellers());
+    }
+
     /** Whether every other router has said that its disk is empty. */
     public boolean othersAreEmpty() {
         return membership.others().stream()

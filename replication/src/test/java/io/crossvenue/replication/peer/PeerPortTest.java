@@ -169,7 +169,8 @@ class PeerPortTest {
         Fuzz.parser(
                 new Hello("CLUSTER1", "shape", 1, 0, 2, true, ROUTERS.get(1), "test"), Hello::encode, Hello::decode);
         Fuzz.parser(
-                new HelloReply("no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true),
+                new HelloReply(
+                        "no", "CLUSTER1", List.of(new Identity.Replacement(2, 1, ROUTERS.get(2))), true, List.of(0, 3)),
                 HelloReply::encode,
                 HelloReply::decode);
     }
