@@ -85,6 +85,11 @@ final class SimRouter {
         return placed;
     }
 
+    boolean reopening() {
+        Incarnation now = running();
+        return now != null && now.front.reopening();
+    }
+
     /** Whether its file or its placement has that router. */
     boolean knows(int router) {
         Incarnation now = running();

@@ -130,6 +130,11 @@ public final class Simulation {
             return;
         }
         world.runFor(LEAD);
+        // A slow venue's first list could otherwise take up most of the run.
+        if (!world.runUntil(() -> cluster.routers.stream().noneMatch(SimRouter::reopening), RECOVERY_LIMIT)) {
+            checker.notRecovered("the desk did not open after its first start");
+            return;
+        }
         CompletableFuture<Void> placed = floor.placeStandingOrders();
         for (long sent = 0;
                 !placed.isDone() && !world.runUntil(placed::isDone, RECOVERY_LIMIT);
