@@ -32,6 +32,9 @@ public final class Coverage {
             Trouble.class,
             RareFaults.Upheaval.class,
             Growth.Happening.class,
+            CrashInAMove.Happening.class,
+            Vouch.Happening.class,
+            ShortRetention.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);
 

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.replication.Placement;
+import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.replication.placement.PlacementKeeper.Progress;
 import io.crossvenue.replication.placement.PlacementPlanner;
@@ -36,6 +37,7 @@ final class Growth {
         ROUTER_RETIRED,
         REPLICAS_RAISED,
         ROUTER_KILLED_IN_A_MOVE,
+        ROUTER_KILLED_AT_A_STEP,
         DISK_REPLACED_IN_A_MOVE
     }
 
@@ -54,6 +56,7 @@ final class Growth {
     private final SimCluster cluster;
     private final Consumer<String> story;
     private final RandomGenerator random;
+    private final RandomGenerator aim;
     private final Deque<Supplier<ScenarioEvent.Place>> queue = new ArrayDeque<>();
     private final Map<Machine, Storage.Image> backups = new HashMap<>();
     private List<String> waitingFor = List.of();
@@ -62,6 +65,7 @@ final class Growth {
     private boolean asking;
     private boolean watching;
     private boolean gone;
+    private List<Long> epochs = List.of();
 
     Growth(World world, SimCluster cluster, long seed, Consumer<String> story) {
         this.world = world;
@@ -69,6 +73,7 @@ final class Growth {
         this.story = story;
         // Not the world's, whose later draws would all change.
         random = new SplittableRandom(seed ^ "growth".hashCode()).split();
+        aim = new SplittableRandom(seed ^ "steps".hashCode()).split();
     }
 
     /** Call it when the traffic starts. */
@@ -85,6 +90,7 @@ final class Growth {
         if (!watching) {
             watching = true;
             watch();
+            watchForSteps();
         }
     }
 
@@ -114,7 +120,7 @@ final class Growth {
             ask(command);
         }
         if (cluster.placement().isMoving() && world.nowNs() + DOWN_NS < faultsEndNs && random.nextInt(12) == 0) {
-            kill(any(cluster.routers));
+            kill(Happening.ROUTER_KILLED_IN_A_MOVE, any(cluster.routers), random);
         }
         Incarnation watched = any(cluster.routers).running();
         if (watched != null && cluster.placement().isMoving()) {
@@ -122,8 +128,25 @@ final class Growth {
         }
     }
 
-    private void kill(SimRouter victim) {
-        tell(Happening.ROUTER_KILLED_IN_A_MOVE, victim.machine().name());
+    /** A newcomer joins within milliseconds of a step, which a crash at a random time would rarely meet. */
+    private void watchForSteps() {
+        if (world.nowNs() + DOWN_NS >= faultsEndNs) {
+            return;
+        }
+        world.schedule(MILLIS, this::watchForSteps);
+        List<Long> before = epochs;
+        epochs =
+                cluster.placement().shards().stream().map(ShardPlacement::epoch).toList();
+        if (!before.isEmpty() && !before.equals(epochs) && aim.nextInt(3) == 0) {
+            SimRouter victim = cluster.routers.get(aim.nextInt(cluster.routers.size()));
+            world.schedule(
+                    aim.nextLong(POLL_NS) >> aim.nextInt(8),
+                    () -> kill(Happening.ROUTER_KILLED_AT_A_STEP, victim, aim));
+        }
+    }
+
+    private void kill(Happening kind, SimRouter victim, RandomGenerator random) {
+        tell(kind, victim.machine().name());
         Runnable restart = random.nextBoolean() ? victim.kill() : victim.powerOff();
         if (random.nextBoolean()) {
             world.schedule(random.nextLong(DOWN_NS), restart);

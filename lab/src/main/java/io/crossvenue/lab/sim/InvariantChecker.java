@@ -55,7 +55,7 @@ import org.jspecify.annotations.Nullable;
  *       That request did not do what it promises.
  *   <li>{@code bug-branch}: The ledger refused the planner's child or a logged command, a call failed on a leader, a
  *       replica's state differed, a venue seemed to contradict itself, a peer's message was malformed, or the desk
- *       stopped for lost history although none was lost.
+ *       stopped for lost history although none was lost and nobody vouched.
  *   <li>{@code restore-traded}: After the audit, up to a quarter of a campaign's seeds restore all disks from a copy
  *       made during their faults. A cluster that had forgotten an order did not stop, left a child live or, with one
  *       shard, sent a child. Or a router that then got its earlier disk back showed that order again.
@@ -82,6 +82,8 @@ final class InvariantChecker {
     private final Set<String> submittedUnderKill = new HashSet<>();
     private final Map<HoldingAt, Holding> holdings = new HashMap<>();
     private boolean ordersExpire;
+    private boolean vouched;
+    private boolean tradersLeft;
     private @Nullable Kill kill;
     private boolean halted;
 
@@ -104,6 +106,11 @@ final class InvariantChecker {
     /** Call it once every archive has been inspected whole. From then on they may lack orders. */
     void retentionLowered() {
         ordersExpire = true;
+    }
+
+    /** A vouch stops the desk for lost history, whether or not any was lost. */
+    void vouched() {
+        vouched = true;
     }
 
     /** Every router has been stopped for a restore. From then on the archives must agree only with each other. */
@@ -221,7 +228,12 @@ final class InvariantChecker {
         }
     }
 
+    boolean haveTradersLeft() {
+        return tradersLeft;
+    }
+
     void tradersLeft(MoneyCheck money) {
+        tradersLeft = true;
         newestHeard.values().forEach(order -> money.check(order, violations));
     }
 
@@ -232,6 +244,7 @@ final class InvariantChecker {
     /** Call it last. With {@code quiesced}, every finished order has had time to reach the archives. */
     Violations findings(Map<String, Long> counts, boolean quiesced) {
         BUGS.stream()
+                .filter(branch -> !vouched || branch != RouterEvent.HISTORY_LOST)
                 .map(Host::nameOf)
                 .filter(counts::containsKey)
                 .forEach(name -> violations.add("bug-branch", name + " was reached"));

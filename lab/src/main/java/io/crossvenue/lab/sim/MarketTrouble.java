@@ -23,6 +23,8 @@ final class MarketTrouble {
     private final InvariantChecker checker;
     private final RandomGenerator random;
     private boolean switched;
+    private boolean holdsTheDesk;
+    private boolean lifting;
 
     MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, InvariantChecker checker, RandomGenerator random) {
         this.desk = desk;
@@ -57,6 +59,9 @@ final class MarketTrouble {
     void throwKillSwitch(long forNs, Consumer<String> story) {
         if (switched) {
             return;
+        } else if (lifting) {
+            desk.schedule(RETRY_NS, () -> throwKillSwitch(forNs, story));
+            return;
         }
         switched = true;
         Kill kill = switch (random.nextInt(4)) {
@@ -65,14 +70,32 @@ final class MarketTrouble {
             case 2 -> new Kill(Kill.Scope.CONTRACT, anyContract());
             default -> new Kill(Kill.Scope.VENUE, anyVenue());
         };
+        holdsTheDesk = kill.equals(Kill.DESK);
         story.accept(kill.describe() + " for " + forNs / 1_000_000 + " ms");
         insist(new DeskChange.SetKill(kill, true), () -> {
             checker.killSwitch(kill);
             desk.schedule(forNs, () -> {
                 checker.killSwitch(null);
-                insist(new DeskChange.SetKill(kill, false), () -> {});
+                insist(new DeskChange.SetKill(kill, false), () -> holdsTheDesk = false);
             });
         });
+    }
+
+    /** Until the traders have left, lifts the desk's kill switch whenever the routers have turned it on by themselves. */
+    void keepDeskOpen() {
+        if (checker.haveTradersLeft()) {
+            return;
+        }
+        desk.schedule(RETRY_NS, this::keepDeskOpen);
+        Incarnation asked =
+                cluster.routers.get(random.nextInt(cluster.routers.size())).running();
+        if (!lifting
+                && !holdsTheDesk
+                && asked != null
+                && asked.front.desk().kills().contains(Kill.DESK)) {
+            lifting = true;
+            insist(new DeskChange.SetKill(Kill.DESK, false), () -> lifting = false);
+        }
     }
 
     private void insist(DeskChange change, Runnable then) {

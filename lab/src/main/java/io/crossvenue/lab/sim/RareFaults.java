@@ -20,7 +20,7 @@ import java.util.random.RandomGenerator;
  *   <li>In 5% of seeds: A router of another cluster dials this one's.
  *   <li>In 5% of seeds: A leader stalls in a burst of 150 orders, so that it sheds some.
  *   <li>In 5% of seeds: After trading, the retention drops to about a second or two. Orders age out, and then one disk
- *       is emptied.
+ *       is emptied. {@link ShortRetention} follows.
  * </ul>
  */
 final class RareFaults {
@@ -73,15 +73,17 @@ final class RareFaults {
     /**
      * Perhaps the operator lowers the retention, restarts every router, and loses a disk once orders have aged out. It
      * comes after trading, since a trader who is cut off for longer than the retention is promised nothing.
+     *
+     * @return the new retention in milliseconds, or 0
      */
-    boolean perhapsLowerRetention() {
+    long perhapsLowerRetention() {
         if (!setup.varied() || cluster.membership().replicas() == 1 || random.nextDouble() >= 0.05) {
-            return false;
+            return 0;
         }
         long millis = random.nextLong(500, 2_500);
         tell(Upheaval.RETENTION_LOWERED, "to " + millis + " ms");
         cluster.routers.forEach(router -> router.restartWithRetention(millis));
-        return true;
+        return millis;
     }
 
     void emptyADisk() {

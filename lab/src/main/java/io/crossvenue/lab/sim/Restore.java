@@ -60,10 +60,14 @@ final class Restore {
         }
     }
 
+    boolean hasBackups() {
+        return cluster.routers.stream().allMatch(router -> backups.containsKey(router.machine()));
+    }
+
     /** If the restored cluster lacks a late order that a venue took, it must stop the desk and leave no child live. */
     void perhapsRestore(Violations violations) {
         Order newest = newestAtAVenue();
-        if (newest == null || !cluster.routers.stream().allMatch(router -> backups.containsKey(router.machine()))) {
+        if (newest == null || !hasBackups()) {
             return;
         }
         // Traders' last reads and repeats are judged by the promises, so they must be over before those are broken.

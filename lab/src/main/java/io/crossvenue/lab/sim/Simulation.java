@@ -99,18 +99,26 @@ public final class Simulation {
         }
         checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
         boolean quiesced = quiesceAndInspect();
-        boolean aged = quiesced && rareFaults.perhapsLowerRetention();
+        long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;
+        boolean aged = retentionMillis > 0;
         if (aged) {
             checker.retentionLowered();
             quiesceAndInspect();
             world.runFor(AGEING);
             rareFaults.emptyADisk();
             quiesceAndInspect();
+        } else if (quiesced && setup.varied() && !restore.hasBackups()) {
+            boolean struck =
+                    new CrashInAMove(world, cluster, checker, setup.scenario().seed(), story::add).perhapsStrike();
+            quiesced = !struck || quiesceAndInspect();
         }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
         Violations found = checker.findings(world.counts(), quiesced);
         if (quiesced && !aged) {
             restore.perhapsRestore(found);
+        } else if (aged) {
+            new ShortRetention(world, desk, cluster, setup.scenario(), retentionMillis, found).trade();
+            quiesceAndInspect();
         }
         boolean majorityClockSlow =
                 cluster.routers.stream().filter(SimRouter::wasSlow).count()
@@ -149,13 +157,10 @@ public final class Simulation {
         scenario.venueNames().forEach(venue -> cluster.play(venue, new VenueEvent.Start(startMicros)));
         new Timetable(scenario, desk, startMicros, cluster).start();
         if (setup.varied()) {
-            new FaultInjector(
-                            world,
-                            cluster,
-                            new MarketTrouble(desk, cluster, scenario, checker, world.newRandom()),
-                            scenario,
-                            story::add)
-                    .start();
+            MarketTrouble market = new MarketTrouble(desk, cluster, scenario, checker, world.newRandom());
+            new FaultInjector(world, cluster, market, scenario, story::add).start();
+            new Vouch(world, cluster, checker, market, scenario.seed(), story::add)
+                    .perhapsVouch(scenario.endMicros() * 1_000);
             rareFaults.start();
             restore.perhapsBackUp(scenario);
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
