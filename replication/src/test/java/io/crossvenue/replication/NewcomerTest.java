@@ -93,6 +93,28 @@ class NewcomerTest {
         cluster.commit(10);
     }
 
+    @Test
+    void aNewcomerThatHasALogOfItsOwnKeepsIt() {
+        cluster.run(2).replication.peers().cut(3, true);
+        step(MOVED);
+        awaitReady(3);
+        cluster.commit(20).machine(3).powerOff();
+        cluster.host(1).kill();
+        cluster.run(2).replication.peers().cut(3, false);
+
+        cluster.start(3);
+
+        assertThat(cluster.warm().count(ReplicationEvent.INHERITED)).isZero();
+    }
+
+    /** A router that was away for two steps can find itself in another rank, and then uses its folder again. */
+    @Test
+    void aReplicaThatStaysInAnotherRankLeavesNothing() {
+        step(List.of(0, 2, 3));
+
+        assertThat(cluster.warm().count(ReplicationEvent.INHERITED)).isZero();
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aLateLeaverIsHeardUnlessTheNewcomerHasToldAPeerThatItIsEmpty(boolean asked) {

@@ -39,6 +39,7 @@ class InheritanceTest {
 
     private final World world = new World(1);
     private final List<ReplicaCopy> inherited = new ArrayList<>();
+    private List<Integer> former = FORMER;
     private int late;
 
     @Test
@@ -91,6 +92,14 @@ class InheritanceTest {
         expectNothing();
     }
 
+    @Test
+    void whatIsMeantForANewRankDoesNotPassForALeaversLife() {
+        giver(0, LONG, tells(KNOWN, LONG));
+        former = List.of(3, 1, 2, 0, 4);
+
+        expectNothing();
+    }
+
     private void expectNothing() {
         inherit();
         assertThat(inherited).isEmpty();
@@ -115,7 +124,7 @@ class InheritanceTest {
         ReplicaGroup group = group(3);
         PeerPort port = port(group);
         CopyClient copies = new CopyClient(group, port, FORMAT, worker(group));
-        group.loop().execute(() -> new Inheritance(group, port, copies, FORMER, inherited::add).start(() -> late++));
+        group.loop().execute(() -> new Inheritance(group, port, copies, former, inherited::add).start(() -> late++));
         world.runFor(Duration.ofSeconds(5));
     }
 
