@@ -1,0 +1,20 @@
+# What the simulator did not draw
+
+**The gap.** Several bugs of recovery lay where no seed went. Seeds already held amendments up, and gave a router its disk from before a restore.
+They also killed routers during moves, but at random times and for under a second. So they rarely met the milliseconds after a step, and a shard that stopped until the victim was back still passed.
+
+**Added.** Each draws from a random stream of its own. No older draw was removed.
+
+| Draw | In | What is checked |
+|---|---|---|
+| A crash within 100 ms of a step (`Growth`) | A third of the steps during trading | The audit |
+| A router that stays down from a step on, or loses its disk there (`CrashInAMove`) | 15% of the seeds that neither restore nor lower the retention, after trading | The others serve without it. No operator is needed, and the archives agree. |
+| A router dies while others reboot, and an operator vouches without it (`Vouch`) | 10% of seeds, during trading | The audit. The vouch is true, so every promise must hold. The dead router comes back empty, or with its folder, which its status must then say to empty. |
+| New orders while old ones are removed (`ShortRetention`), with stalled disks, power cuts and a raised retention | The 5% of seeds that lower the retention | A repeat makes no second order, is never told that it never entered, and finds its order until the time is up. |
+
+**One check is looser.** In a seed that has vouched, `HISTORY_LOST` is no bug, since every vouch stops the desk.
+
+**Why two of them come after trading.** Among other faults, a disk that is lost at a step can be one too many: if the leaver restarts too, the shard rightly waits for an operator.
+And the audit takes a trader who is cut off for longer than the retention for a broken promise.
+
+**Still not drawn.** A vouch that is false, or `--accept-loss`. A held-up kill, placement or edit of the desk. Anything in the HTTP and FIX ports.
