@@ -28,5 +28,7 @@ Going from three replicas to five had the same fault: the newcomers needed all t
 **Cost.** `admin replicas 5` drops each shard's Raft links once, for about 50 ms or one election. A leaver that restarts at the step delays the newcomer by 2 s.
 
 **What stays.** If the leaver or the newcomer stops at the step, the newcomer is the shard's one lost disk until it has recovered. A second crash in those seconds stops a shard of three until that router is back.
+By reading only: the newcomer gets finished orders from the replicas that stay, and not from the leaver. If one of those crashes while the other lags far behind, it can wait for a few that it had yet to copy.
 
 **Tests.** `CrashInAMoveTest`, `NewcomerTest` (each router, at eleven moments, in both kinds of step) and `InheritanceTest`.
+Sixteen guards were removed one at a time, and each removal failed a test.

@@ -11,6 +11,8 @@ Safety never rested on that wait: each step is the replacement of one rank's mac
 **Passed over.** Moving a live replica of three while another is dead, on the strength of [inheritance](bug-a11-crash-during-a-move.md). A restart of the leaver would then leave one voter, and need a vouch.
 So `move-replica` still waits in that case, and says for whom.
 
+**The staged case** had begun to stop with an `IndexError`. It looks for an indented `peer:` in the file that `crossvenue up` writes, whose keys came from `Map.of`, in another order at each run. They are now sorted. The case is unchanged.
+
 **Cost.** A router that is down for a moment during `add-router` ends with fewer replicas than its share. `move-replica` gives them back.
 
 **Tests.** `CrashInAMoveTest.twoDeadRoutersOfFiveCanBeRetired`, `PlacementTest.ofFiveReplicasAStepWaitsForThreeThatStay…` and `PlacementTest.addingRoutersWaitsForNoneThatIsDown`.
