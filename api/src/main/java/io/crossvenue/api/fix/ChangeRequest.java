@@ -4,6 +4,7 @@ import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.AcceptorSession;
+import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.FixOrigin;
@@ -21,8 +22,6 @@ record ChangeRequest(
         SessionContext sessionContext, ApplicationRequest.Change message, ChangeDate date, long arrivedMicros) {
     /** More than two routers' readings of the cluster's clock differ by. */
     static final long CLOCKS_MICROS = 100_000;
-    /** A message that seems no older than this is not worth a round trip. */
-    private static final long LATE_MICROS = 50_000;
 
     Origin origin() {
         return message.origin();
@@ -33,12 +32,13 @@ record ChangeRequest(
      * runs up to its arrival, unless that clock shows otherwise. Ask as soon as it has come.
      */
     CompletableFuture<ChangeDate> timed() {
+        AcceptorSession session = sessionContext.calls().tasks().session();
         if (origin().replayed()) {
             return CompletableFuture.completedFuture(date);
-        } else if (arrivedMicros - date.latestMicros() <= LATE_MICROS) {
+        } else if (arrivedMicros - date.latestMicros() <= TraderClock.LATE_MICROS
+                || session.traderClock().staysBehind(arrivedMicros)) {
             return CompletableFuture.completedFuture(through(arrivedMicros));
         }
-        AcceptorSession session = sessionContext.calls().tasks().session();
         long sentMicros = origin().firstSentMicros() + session.traderClock().tickMicros();
         return session.clockProbe()
                 .aheadMicros()

@@ -118,6 +118,24 @@ class RequestOrderTest {
     }
 
     @Test
+    void norIsOneFromAClockThatStayedBackUntilJustAfterIt() {
+        enterAndReplace();
+        bench.pass(5);
+        RawTrader other = bench.logOn("alice");
+        alice.clockOffsetSec = -2;
+        alice.send("0", "");
+        String held = RawTrader.frame(other.body("G", replace("g1", "41=a", 500)));
+        bench.pass(1);
+        alice.queue("G", replace("g2", "41=g0", 50));
+        alice.clockOffsetSec = 0;
+        bench.settle();
+        other.write(held);
+
+        assertThat(other.heard(35, 11)).endsWith("35=9 11=g1");
+        assertThat(size()).isEqualTo(50);
+    }
+
+    @Test
     void aLaterReplacementWithADeadlineMayTakeANameThatWasCalledUnknown() {
         enterAndReplace();
         alice.send("H", "11=g1|55=RAIN|54=1");

@@ -10,6 +10,11 @@ public final class TraderClock {
     /** Either clock may drift or be set, so old readings lapse. */
     private static final long WINDOW_MICROS = TimeUnit.MINUTES.toMicros(1);
 
+    /** A message that seems no older than this counts as prompt. */
+    public static final long LATE_MICROS = 50_000;
+    /** Messages that were held up together come within this time of each other. */
+    private static final long BURST_MICROS = 250_000;
+
     private static final int WHOLE_SECONDS_LENGTH = "yyyyMMdd-HH:mm:ss".length();
 
     // How far the cluster's clock was ahead of a SendingTime on arrival, at least, in this window and the one before.
@@ -17,6 +22,8 @@ public final class TraderClock {
     private long aheadBeforeMicros = Long.MAX_VALUE;
     private long windowMicros;
     private long tickMicros;
+    /** When the first came of the messages that have all seemed old since; else 0. */
+    private long lateSinceMicros;
 
     void heard(String sendingTime, long sentMicros, long nowMicros) {
         if (Math.abs(nowMicros - windowMicros) > WINDOW_MICROS) {
@@ -26,6 +33,16 @@ public final class TraderClock {
         }
         aheadMicros = Math.min(aheadMicros, nowMicros - sentMicros);
         tickMicros = sendingTime.length() == WHOLE_SECONDS_LENGTH ? 1_000_000 : 1_000;
+        if (nowMicros - latestAt(sentMicros) <= LATE_MICROS) {
+            lateSinceMicros = 0;
+        } else if (lateSinceMicros == 0) {
+            lateSinceMicros = nowMicros;
+        }
+    }
+
+    /** Whether messages have seemed old for longer than one hold-up explains, as they do after a clock is set back. */
+    public boolean staysBehind(long nowMicros) {
+        return lateSinceMicros != 0 && nowMicros - lateSinceMicros > BURST_MICROS;
     }
 
     /** For how long the trader's clock shows one time. */
