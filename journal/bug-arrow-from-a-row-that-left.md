@@ -8,6 +8,8 @@
 
 **Fix.** A step from a row that left the list by itself is refused, which stops the keyboard. Stepping from where it stood was not built: several rows may have left since.
 
+The first fix missed a filter by status, which takes the selection away while the order is still cancelling. A second tester found that.
+
 **Cost.** To cancel a run of orders in that view, pick each one.
 
 **Test.** `MovedTargetTest.anArrowFromARowThatHasLeftTheListPicksNoOther`.

@@ -78,7 +78,10 @@ export function startBlotter(orders, onSelect) {
   });
 
   orders.addEventListener("change", () => {
-    if (selected) select(selected);
+    if (selected) {
+      select(selected);
+      if (!selected) list.loseSelection();
+    }
     draw();
   });
   for (const field of filter.querySelectorAll("input")) focusKeys(field, { Enter: always(() => viewport.focus()) });

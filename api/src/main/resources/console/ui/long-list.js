@@ -24,8 +24,8 @@ export class LongList {
   /** @type {Map<string, {item: T, row: HTMLElement}>} */
   #rows = new Map();
   #selected = "";
-  /** The last selected row that left the list by itself. No key can step from it. */
-  #left = "";
+  /** The selected row has left the list by itself, so the next step has nowhere to start from. */
+  #adrift = false;
   #viewport;
   #body;
   #options;
@@ -51,8 +51,8 @@ export class LongList {
   /** @param {T[]} items a new array each time */
   show(items) {
     this.#earlier = this.#asked ? [] : [...this.#recent(), { items: this.#items, until: performance.now() }];
-    if (this.#asked) this.#left = "";
-    else if (this.#indexOf(this.#selected) >= 0) this.#left = this.#indexOf(this.#selected, items) < 0 ? this.#selected : "";
+    if (this.#asked) this.#adrift = false;
+    else if (this.#indexOf(this.#selected) >= 0) this.#adrift = this.#indexOf(this.#selected, items) < 0;
     this.#asked = false;
     this.#items = items;
     this.#draw();
@@ -60,8 +60,14 @@ export class LongList {
 
   /** Marks a row as selected without telling `onSelect`. @param {string} key */
   mark(key) {
+    this.#adrift &&= key === this.#selected;
     this.#selected = key;
     this.#drawSoon();
+  }
+
+  /** The selection has just been taken away, and not by the person. */
+  loseSelection() {
+    this.#adrift = true;
   }
 
   /** The person has asked for other rows, so the next ones shown are no surprise. */
@@ -73,8 +79,9 @@ export class LongList {
   /** Whether the key took the selection where it was aimed. One that is held down may run into the end. @param {KeyboardEvent} event */
   move({ key, repeat }) {
     if (this.#items.length === 0 || this.#options.settled?.() === false) return false;
-    const steps = key !== "Home" && key !== "End";
-    if (steps && this.#left && this.#left === this.#selected && this.#indexOf(this.#left) < 0) return false;
+    const adrift = this.#adrift && this.#indexOf(this.#selected) < 0;
+    this.#adrift = false;
+    if (adrift && key !== "Home" && key !== "End") return false;
     const index = this.#destination(this.#items, key);
     const picked = this.#options.key(this.#items[index]);
     if (picked === this.#selected && key.startsWith("Arrow") && !repeat) return false;

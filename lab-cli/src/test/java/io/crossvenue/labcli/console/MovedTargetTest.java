@@ -15,12 +15,14 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The page moves, and the click or key that was already coming does nothing. */
 @InBrowser
 class MovedTargetTest extends ConsoleFixture {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("traders=16");
+    static final TestCluster CLUSTER = new TestCluster("traders=17");
 
     MovedTargetTest() {
         super(CLUSTER);
@@ -274,14 +276,20 @@ class MovedTargetTest extends ConsoleFixture {
         assertThat(savedOrders(10).findValuesAsText("status")).containsOnlyOnce("cancelled");
     }
 
-    @Test
-    void anArrowFromARowThatHasLeftTheListPicksNoOther() {
-        String key = CLUSTER.key(14);
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anArrowFromARowThatHasLeftTheListPicksNoOther(boolean filteredByStatus) {
+        int trader = filteredByStatus ? 16 : 14;
+        String key = CLUSTER.key(trader);
         rest(key, "C14");
         String ending = rest(key, "C15");
         rest(key, "C16");
         openContract(0, key, "C14");
-        browser.click("#blotter-filter label:has([value=open])");
+        if (!filteredByStatus) {
+            browser.click("#blotter-filter label:has([value=open])");
+        } else {
+            browser.type("#blotter-filter input:not([type=radio])", "working");
+        }
         browser.click(row(ending));
         browser.press(DELETE);
         browser.seesNo(row(ending));
@@ -289,7 +297,7 @@ class MovedTargetTest extends ConsoleFixture {
 
         assertPicksNothing(ARROW_DOWN);
 
-        assertThat(savedOrders(14).findValuesAsText("status")).containsOnlyOnce("cancelled");
+        assertThat(savedOrders(trader).findValuesAsText("status")).containsOnlyOnce("cancelled");
     }
 
     private static String row(String orderId) {
