@@ -6,8 +6,8 @@
 
 **Cause.** 0.3.0 kept no list of revoked keys, its history drops the rows of a large upload, and revoking all keys names none.
 
-**Fix.** The upgrade marks each trader who lost all keys after such an upload, and a sheet can give them no key but one that they hold. `issue-key` still works. Reading `first-desk` instead would have covered only `init`'s sheet.
+**Fix.** The upgrade marks each trader who lost all keys after such an upload, and a sheet can give them no key but one that they hold. `issue-key` still works. A second tester then brought the key back under another name. So shard 0's leader also revokes each key in `first-desk` that nobody holds.
 
-**Cost.** Those traders' keys cannot be changed by a sheet. A key that one sheet replaced by another before the upgrade is in no stored data, so the changelog says to destroy old sheets.
+**Cost.** Those traders' keys cannot be changed by a sheet. A key that came in a later large sheet is in no stored data once it is gone. It can return under another name, or if a sheet replaced it, so the changelog says to destroy old sheets.
 
-**Test.** `DeskCsvEditTest.aTraderWhoseKeysAnEarlierReleaseForgotGetsNoOtherKeyFromASheet` and `DeskHistoryTest`.
+**Test.** `DeskCsvEditTest.aTraderWhoseKeysAnEarlierReleaseForgotGetsNoOtherKeyFromASheet` , `DeskHistoryTest` and `ForgottenKeysTest`.

@@ -24,7 +24,7 @@ public final class Desk {
     /** Of contracts, and of traders. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
-    /** With a trader's name, it stands among the revoked keys for those of theirs that an earlier release forgot. */
+    /** With a trader's name, it stands among the revoked keys for those of theirs that an earlier release forgot. Alone, it stands for anyone's. */
     private static final String UNNAMED_KEYS_OF = "?";
 
     private DeskHistory history = DeskHistory.EMPTY;
@@ -293,6 +293,11 @@ public final class Desk {
     /** Whether this may be one of the trader's keys that an earlier release revoked and then forgot. */
     public boolean mayHaveRevoked(String trader, String keyHash) {
         return revokedKeys.contains(UNNAMED_KEYS_OF + trader) && !tradersByKeyHash.containsKey(keyHash);
+    }
+
+    /** Whether an earlier release may have revoked keys that it then forgot. */
+    public boolean mayLackRevokedKeys() {
+        return revokedKeys.contains(UNNAMED_KEYS_OF);
     }
 
     public List<Kill> kills() {

@@ -42,15 +42,17 @@ public final class DeskHistory {
         this.repaired = repaired;
     }
 
-    /** The traders who lost all their keys after an upload whose rows are no longer kept. */
+    /** The traders who lost all their keys after an upload whose rows are no longer kept, and an empty name if there was one. */
     Stream<String> revokedUnnamed() {
         return lines.stream()
                 .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.class))
                 .dropWhile(part -> !(part instanceof DeskChange.Abridged rows
                         && rows.what().equals(DeskChange.Abridged.TRADERS)))
-                .flatMap(part -> DeskChanges.each(part, DeskChange.RevokeKey.class))
-                .filter(revoke -> revoke.keyHash().isEmpty())
-                .map(DeskChange.RevokeKey::trader);
+                .map(part -> part instanceof DeskChange.RevokeKey revoke
+                                && revoke.keyHash().isEmpty()
+                        ? revoke.trader()
+                        : "")
+                .distinct();
     }
 
     static DeskHistory of(List<Line> lines) {

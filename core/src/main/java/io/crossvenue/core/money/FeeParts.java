@@ -22,7 +22,7 @@ public record FeeParts(
         return new FeeParts(fee.taker(), fee.maker(), fee.roundToMicros(), fee.rounding());
     }
 
-    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+    /** Throws a {@code Refusal} unless it is valid as input. Stored data is never checked. */
     public FeeParts checked() {
         over(FREE).checked();
         return this;

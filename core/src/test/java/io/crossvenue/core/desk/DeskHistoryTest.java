@@ -52,6 +52,7 @@ class DeskHistoryTest {
                 .toList()));
 
         for (Desk later : List.of(upgraded, Desk.of(upgraded.whole()))) {
+            assertThat(later.mayLackRevokedKeys()).isTrue();
             assertThat(later.mayHaveRevoked("T1", "key-1")).isTrue();
             assertThat(later.mayHaveRevoked("T1", "new")).isFalse();
             assertThat(later.mayHaveRevoked("T2", "other")).isFalse();

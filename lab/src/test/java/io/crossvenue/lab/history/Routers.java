@@ -442,6 +442,9 @@ final class Routers {
 
         boolean lacksFirstDesk;
 
+        /** From its next start, in place of the usual one. */
+        DeskChange firstDesk;
+
         /** From its next start, its file gives its venues this logonName. */
         String logonName;
 
@@ -495,7 +498,7 @@ final class Routers {
                                             venue.address(),
                                             venue.tls()))
                             .toList(),
-                    lacksFirstDesk ? () -> null : all.firstDesk(),
+                    lacksFirstDesk || firstDesk != null ? () -> firstDesk : all.firstDesk(),
                     all.keepInMemoryMillis(),
                     all.archive(),
                     all.answers(),
