@@ -144,6 +144,11 @@ public final class Gateway {
         return poller.health.availability() == Availability.READY && !poller.scheduler.roomForChild();
     }
 
+    /** Whether that limit is the configured one, and all of it goes to the children that wait. */
+    public boolean sureToHaveRoom() {
+        return outOfMessages() && poller.scheduler.steady();
+    }
+
     /** Whether the venue is ready, and most of its allowance of messages is unspent. */
     public boolean hasRoomToSpare() {
         return availability() == Availability.READY && poller.scheduler.roomToSpare();
@@ -161,9 +166,9 @@ public final class Gateway {
                 || !poller.health.justDropped();
     }
 
-    /** How long it would take to send the venue so many children, and to hear of the last. */
-    public long servingNs(int children) {
-        return (long) (children * MESSAGES_PER_CHILD * 1e9 / messagesPerSec()) + timing.usualRoundTripNs();
+    /** How long it would take to send the venue so many children. */
+    public long sendingNs(int children) {
+        return (long) (children * MESSAGES_PER_CHILD * 1e9 / messagesPerSec());
     }
 
     /** A child that leaves now meets the book no earlier than this, on the venue's clock. */

@@ -61,7 +61,7 @@ final class LearnedLimit {
         return perSec;
     }
 
-    private boolean lowered() {
+    boolean lowered() {
         return perSec < configuredPerSec;
     }
 

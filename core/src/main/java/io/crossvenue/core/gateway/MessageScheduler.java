@@ -106,10 +106,16 @@ final class MessageScheduler {
 
     /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
-        return cancels.isEmpty()
-                && unwritten < UNWRITTEN_MAX
-                && urgent.size() <= queries.perSec()
-                && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+        return nothingAhead() && unwritten < UNWRITTEN_MAX && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
+    }
+
+    /** Whether waiting children get their messages at the configured rate. */
+    boolean steady() {
+        return nothingAhead() && !messages.lowered();
+    }
+
+    private boolean nothingAhead() {
+        return cancels.isEmpty() && urgent.size() <= queries.perSec();
     }
 
     double messagesPerSec() {

@@ -204,20 +204,22 @@ final class Liquidity {
         return ready(book)
                 || (expected(book)
                         && gateway(book).worthWaiting(waitNs)
-                        && (gateway(book).outOfMessages() || waitNs > fallbackNs(book.contract(), terms))
+                        && (gateway(book).sureToHaveRoom() || waitNs > fallbackNs(book, terms))
                         && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
     }
 
     /**
-     * How long the other venues need to serve all the orders that wait, should what they wait for never come. A venue
-     * that is only out of messages is sure to come, and needs no such allowance.
+     * How long the other venues need to serve all the orders that wait, should this book never become usable. Half of the
+     * time that an order keeps for its last rounds counts towards the trip.
      */
-    private long fallbackNs(String contract, Terms terms) {
+    private long fallbackNs(Book awaited, Terms terms) {
         long longestNs = 0;
-        for (Book book : books(contract, terms)) {
-            if (showsWithinLimit(book, terms)
+        for (Book book : books(awaited.contract(), terms)) {
+            if (!book.equals(awaited)
+                    && showsWithinLimit(book, terms)
                     && (ready(book) || (expected(book) && gateway(book).outOfMessages()))) {
-                longestNs = Math.max(longestNs, gateway(book).servingNs(queues.waiting));
+                long tripNs = gateway(book).timing().usualRoundTripNs() - OrderWork.lastRoundsNs(terms) / 2;
+                longestNs = Math.max(longestNs, gateway(book).sendingNs(queues.waiting) + Math.max(0, tripNs));
             }
         }
         return longestNs;
@@ -254,7 +256,7 @@ final class Liquidity {
         Side taker = terms.yesSide();
         List<Offer> offers = new ArrayList<>(0);
         for (Book book : books(order)) {
-            Offer offer = justBroke(book) && !terms.options().postOnly() && waitNs > fallbackNs(book.contract(), terms)
+            Offer offer = justBroke(book) && !terms.options().postOnly() && waitNs > fallbackNs(book, terms)
                     ? Offer.of(
                             book,
                             book.staleSide(taker.opposite()),

@@ -89,7 +89,7 @@ final class OrderWork {
     /** How long a new order may wait for a better price. */
     static long waitForNs(Terms terms, long createdAtMicros) {
         if (terms.immediate()) {
-            return workForNs(terms) - Math.min(workForNs(terms) / 2, LAST_ROUNDS_NS);
+            return workForNs(terms) - lastRoundsNs(terms);
         }
         long lifeNs = terms.expireAtMicros() == 0
                 ? Long.MAX_VALUE
@@ -97,7 +97,12 @@ final class OrderWork {
         return lifeNs - Math.min(lifeNs / 2, BEFORE_EXPIRY_NS);
     }
 
-    /** What is left of that. */
+    /** How long an immediate order has left once it stops waiting. */
+    static long lastRoundsNs(Terms terms) {
+        return terms.immediate() ? Math.min(workForNs(terms) / 2, LAST_ROUNDS_NS) : 0;
+    }
+
+    /** What is left of {@link #waitForNs}. */
     long waitLeftNs(Order order, Time time) {
         Terms terms = order.terms();
         long ageNs = terms.immediate()

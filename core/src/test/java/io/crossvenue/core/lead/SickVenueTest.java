@@ -87,15 +87,17 @@ class SickVenueTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 5000", "false, 2000"})
-    void aCrowdStopsWaitingInTimeForTheOtherVenuesMessageLimit(boolean stalled, int workForMillis) {
+    @CsvSource({"stall, 5000", "feed, 2000", "rate, 5000"})
+    void aCrowdStopsWaitingInTimeForTheOtherVenuesMessageLimit(String trouble, int workForMillis) {
         shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("B", Finality.ORDERED, 100, 100, 0, Fees.FREE))));
         shard.a.feedCatchesUp();
-        if (stalled) {
+        if (trouble.equals("stall")) {
             leaveUnanswered(30);
             shard.waitMillis(200);
-        } else {
+        } else if (trouble.equals("feed")) {
             shard.market.feed("A").broke();
+        } else {
+            refuseForRate();
         }
         Terms terms = TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
         for (int i = 0; i < 150; i++) {
@@ -103,6 +105,9 @@ class SickVenueTest {
         }
 
         for (int millis = 0, told = 0; millis < workForMillis; millis += 2) {
+            if (trouble.equals("rate")) {
+                refuseForRate();
+            }
             for (; told < shard.b.orders.size(); told++) {
                 shard.b.says(new VenueReport.Found(
                         shard.b.orders.get(told).childId(),
@@ -184,6 +189,10 @@ class SickVenueTest {
 
         // It may have 1,164 unread, has answered 40, and has had a trickle of about 60 at most.
         assertThat(shard.a.queries).hasSizeBetween(1_204, 1_265);
+    }
+
+    private void refuseForRate() {
+        shard.a.says(new VenueReport.Unclear("none", shard.a.now(), About.CANCEL, Trouble.RATE_LIMIT));
     }
 
     private void fillOnA(TimeInForce timeInForce, long afterMillis) {
