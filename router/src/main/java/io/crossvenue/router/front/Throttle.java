@@ -1,12 +1,14 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.router.RecentShares;
 
 /**
  * How many new orders one front may have with a leader that is shedding them. The rest are refused at the front, so that
  * the leader's thread is not spent on saying no. It limits nothing until the leader sheds, or once the flood has passed.
  *
- * <p>The window is narrower for a trader who has lately had more than the others, and wider for one who has had less.
+ * <p>The window is narrower for a trader who has lately sent more than the others, and wider for one who has sent less.
+ * Refused orders count too. Among hundreds of flooders, each gets no more through than a quiet trader sends.
  */
 final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
@@ -50,11 +52,10 @@ final class Throttle {
         if (calm(nowNs)) {
             return true;
         }
+        shares.count(trader, nowNs);
         boolean fits = unanswered * shares.relativeShare(trader) < window;
         refusedShare += WEIGHT * ((fits ? 0 : 1) - refusedShare);
-        if (fits) {
-            shares.count(trader, nowNs);
-        } else {
+        if (!fits) {
             refusedAtNs = nowNs;
         }
         return fits;

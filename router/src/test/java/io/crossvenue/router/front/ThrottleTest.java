@@ -8,6 +8,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ThrottleTest {
     private final Throttle throttle = new Throttle(0);
@@ -100,6 +102,27 @@ class ThrottleTest {
 
         assertThat(throttle.admits("flooder", Throttle.WINDOW_MIN, 0)).isFalse();
         assertThat(throttle.admits("quiet", 10 * Throttle.WINDOW_MIN, 0)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 20, 200, 600})
+    void aQuietTraderGetsThroughBesideAnyNumberOfFlooders(int flooders) {
+        Random random = new Random(1);
+        throttle.shed(0, 0);
+        int refused = 0;
+        for (long millis = 0; millis < 10_000; millis += 20) {
+            long nowNs = millis * Time.MILLIS;
+            int unanswered = 0;
+            for (int order = 0; order < 400; order++) {
+                unanswered += throttle.admits("flooder" + random.nextInt(flooders), unanswered, nowNs) ? 1 : 0;
+            }
+            assertThat(unanswered).isBetween(Throttle.WINDOW_MIN / 2, 4 * Throttle.WINDOW_MIN);
+            if (millis >= 500 && millis % 400 == 0 && !throttle.admits("quiet", unanswered, nowNs)) {
+                refused++;
+            }
+        }
+
+        assertThat(refused).isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
+import io.crossvenue.router.RecentShares;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,8 +11,8 @@ import java.util.function.LongSupplier;
  * orders get the time left.
  *
  * <p>A flood is told from a stall by how fast orders come: a cold or paused leader is slow, but its queue grows only
- * at the desk's usual pace. In a flood the queue is cut and kept short, and a trader who has its share waiting is shed on
- * arrival.
+ * at the desk's usual pace. In a flood the queue is cut and kept short. When it is full, each arrival costs whoever has
+ * lately sent most an order.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
@@ -48,6 +49,7 @@ public final class OrderQueue<T> {
     private final QueueLimits limits;
     private final LongSupplier reportsBehindNs;
     private final Outcomes<T> outcomes;
+    private final RecentShares shares;
     private RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
     private int sliceLeft = SLICE;
     private long floodUntilNs;
@@ -80,10 +82,12 @@ public final class OrderQueue<T> {
         this.outcomes = outcomes;
         floodUntilNs = time.nowNs();
         periodBeganNs = floodUntilNs;
+        shares = new RecentShares(floodUntilNs);
     }
 
     public void offer(String trader, T order) {
         long nowNs = time.nowNs();
+        shares.count(trader, nowNs);
         if (nowNs - periodBeganNs >= PERIOD_NS) {
             periodBeganNs = nowNs;
             admittedLastPeriod = admitted;
@@ -103,15 +107,15 @@ public final class OrderQueue<T> {
             offeredBeforeCount = offered - waiting.size();
         } else if (backlogIsFlood(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
-            cut();
+            cut(nowNs);
         }
-        if (flooded(nowNs) && !roomInFlood(trader)) {
-            floodUntilNs = nowNs + CALM_NS;
-            outcomes.shed(order);
+        Waiting<T> arrival = new Waiting<>(trader, order, nowNs);
+        if (flooded(nowNs)) {
+            addInFlood(arrival, nowNs);
         } else {
-            waiting.add(offered <= limits.backlog() ? EVERYONE : trader, new Waiting<>(trader, order, nowNs));
-            drain();
+            waiting.add(offered <= limits.backlog() ? EVERYONE : trader, arrival);
         }
+        drain();
     }
 
     private void beginTurns() {
@@ -132,21 +136,27 @@ public final class OrderQueue<T> {
                 || (waiting.size() >= atOnce && nowNs - backlogBeganNs > BACKLOG_MAX_NS);
     }
 
-    /** Those who have orders waiting share half of the room, so the other half is there for those who have none. */
-    private boolean roomInFlood(String trader) {
-        return waiting.size() < limits.inFlood() && waiting.sizeOf(trader) * waiting.traders() < limits.inFlood() / 2;
+    private void addInFlood(Waiting<T> arrival, long nowNs) {
+        if (waiting.size() < limits.inFlood()) {
+            waiting.add(arrival.trader, arrival);
+            return;
+        }
+        floodUntilNs = nowNs + CALM_NS;
+        String busiest = waiting.greatest(shares::sent);
+        if (shares.sent(busiest) > shares.sent(arrival.trader)) {
+            Waiting<T> displaced = waiting.removeNewest(busiest);
+            waiting.add(arrival.trader, arrival);
+            outcomes.shed(displaced.order);
+        } else {
+            outcomes.shed(arrival.order);
+        }
     }
 
-    private void cut() {
+    private void cut(long nowNs) {
         RoundRobin<Waiting<T>> all = waiting;
         waiting = new RoundRobin<>();
         while (all.size() > 0) {
-            Waiting<T> next = all.remove();
-            if (roomInFlood(next.trader)) {
-                waiting.add(next.trader, next);
-            } else {
-                outcomes.shed(next.order);
-            }
+            addInFlood(all.remove(), nowNs);
         }
     }
 

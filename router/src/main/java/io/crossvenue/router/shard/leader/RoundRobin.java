@@ -1,9 +1,13 @@
 package io.crossvenue.router.shard.leader;
 
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.ToLongFunction;
 
 /** A queue in which traders take turns. Each trader's items keep their order. */
 final class RoundRobin<T> {
@@ -17,13 +21,9 @@ final class RoundRobin<T> {
         return size;
     }
 
-    int sizeOf(String trader) {
-        Line<T> line = lines.get(trader);
-        return line == null ? 0 : line.items.size();
-    }
-
-    int traders() {
-        return turns.size();
+    /** Of the traders who have items, the one for whom this is greatest. */
+    String greatest(ToLongFunction<String> measure) {
+        return Collections.max(lines.keySet(), Comparator.comparingLong(measure));
     }
 
     void add(String trader, T item) {
@@ -49,6 +49,17 @@ final class RoundRobin<T> {
             lines.remove(line.trader);
         } else {
             turns.add(line);
+        }
+        return item;
+    }
+
+    T removeNewest(String trader) {
+        Line<T> line = Objects.requireNonNull(lines.get(trader));
+        T item = line.items.removeLast();
+        size--;
+        if (line.items.isEmpty()) {
+            lines.remove(trader);
+            turns.remove(line);
         }
         return item;
     }

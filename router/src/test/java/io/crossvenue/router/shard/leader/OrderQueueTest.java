@@ -1,7 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
@@ -10,8 +9,6 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
@@ -246,9 +243,6 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Flooders who have nothing waiting fill the half of the room that is kept for such traders",
-            withExceptions = MultipleFailuresError.class)
     void aQuietTraderIsNotShedBesideHundredsOfFlooders() {
         settleIn();
         Random random = new Random(1);
@@ -267,8 +261,7 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
         }
 
         assertThat(shed).isNotEmpty();
-        assertSoftly(
-                promise -> promise.assertThat(quiet).filteredOn(shed::contains).hasSizeLessThan(quiet.size() / 10));
+        assertThat(quiet).filteredOn(shed::contains).hasSizeLessThan(quiet.size() / 10);
     }
 
     private void settleIn() {
