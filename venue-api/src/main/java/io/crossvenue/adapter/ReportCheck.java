@@ -5,30 +5,66 @@ import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
+import java.util.List;
 
 /** What the router does to every report that an adapter gives it. */
 public final class ReportCheck {
     private static final long SIZE_MAX = 1_000 * Terms.SIZE_MAX;
 
+    /** The start of the year 10000, which neither FIX nor RFC 3339 can write. */
+    private static final long DATES_END_MICROS = 253_402_300_800_000_000L;
+
     private ReportCheck() {}
 
     /** Numbers that no order could have would only corrupt the budget. The child stays at risk instead. */
     public static VenueReport vetted(VenueReport report) {
-        return report instanceof VenueReport.Found found && !sound(found)
-                ? new VenueReport.Unclear(
+        if (!(report instanceof VenueReport.Found found)) {
+            return report;
+        }
+        return sound(found)
+                ? withPossibleDates(found)
+                : new VenueReport.Unclear(
                         found.childId(),
                         found.atMicros(),
                         found.queryId() == 0 ? About.ORDER : About.QUERY,
-                        found.trouble())
-                : report;
+                        found.trouble());
     }
 
-    public static boolean sound(VenueReport.Found report) {
-        for (Execution each : report.executions()) {
-            if (each.size() <= 0 || each.size() > SIZE_MAX || each.price() < 0 || each.price() > Dollars.ONE) {
-                return false;
-            }
+    /** The reports of a page of corrections, without the impossible ones. */
+    public static List<VenueReport.Found> vetted(List<VenueReport.Found> reports) {
+        return reports.stream()
+                .filter(ReportCheck::sound)
+                .map(ReportCheck::withPossibleDates)
+                .toList();
+    }
+
+    private static boolean sound(VenueReport.Found report) {
+        return report.filled() >= 0
+                && report.filled() <= SIZE_MAX
+                && report.executions().stream().allMatch(ReportCheck::sound);
+    }
+
+    private static boolean sound(Execution fill) {
+        return fill.size() > 0
+                && fill.size() <= SIZE_MAX
+                && fill.price() >= 0
+                && fill.price() <= Dollars.ONE
+                && fill.feePossible();
+    }
+
+    /** No export's span would hold a fill with an impossible date. Undated, it goes by when the router heard of it. */
+    private static VenueReport.Found withPossibleDates(VenueReport.Found report) {
+        if (report.executions().stream().allMatch(ReportCheck::datePossible)) {
+            return report;
         }
-        return report.filled() >= 0 && report.filled() <= SIZE_MAX;
+        return report.with(
+                report.filled(),
+                report.executions().stream()
+                        .map(fill -> datePossible(fill) ? fill : fill.undated())
+                        .toList());
+    }
+
+    private static boolean datePossible(Execution fill) {
+        return fill.venueAtMicros() >= 0 && fill.venueAtMicros() < DATES_END_MICROS;
     }
 }

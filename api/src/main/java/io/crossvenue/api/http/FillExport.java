@@ -132,17 +132,17 @@ final class FillExport {
         StringBuilder rows = new StringBuilder();
         for (Order order : page.orders()) {
             long exported = Math.max(metOpen.getOrDefault(order.id(), -1L), metBefore(order) ? order.supersedes() : -1);
-            FillRows.append(
-                    rows,
-                    order,
-                    trade -> trade.version() > exported
-                            && trade.tradedAtMicros() >= fromMicros
-                            && trade.tradedAtMicros() < toMicros);
+            FillRows.append(rows, order, trade -> trade.version() > exported && inSpan(trade.tradedAtMicros()));
             if (!order.isFinal()) {
                 metOpen.put(order.id(), order.version());
             }
         }
         return rows.isEmpty() && wantsHeartbeat ? "\n" : rows.toString();
+    }
+
+    /** Earlier releases stored a venue's date even if it was before 1970. */
+    private boolean inSpan(long atMicros) {
+        return Math.max(0, atMicros) >= fromMicros && atMicros < toMicros;
     }
 
     private boolean metBefore(Order order) {

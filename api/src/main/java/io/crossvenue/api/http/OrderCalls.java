@@ -110,7 +110,12 @@ final class OrderCalls {
 
     private static Execution execution(JsonFields fill) {
         OrderKey.checkId("execId", fill.text("execId"));
-        return new Execution(fill.text("execId"), fill.price("price"), fill.size("size"), fill.micros("fee"));
+        Execution given =
+                new Execution(fill.text("execId"), fill.price("price"), fill.size("size"), fill.micros("fee"));
+        Refusal.require(
+                given.feePossible(),
+                "fee must be within " + Execution.FEE_MAX_MICROS / 1_000_000 + " dollars of 0 for each contract");
+        return given;
     }
 
     private static OrderRef named(HttpCall call) {

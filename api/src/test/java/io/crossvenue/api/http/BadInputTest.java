@@ -107,6 +107,16 @@ class BadInputTest {
     }
 
     @Test
+    void aSettlementWithAFeeThatCouldOverflowATotalIsRefused() throws IOException {
+        String body = "{\"note\":\"n\",\"fills\":[{\"execId\":\"e\",\"price\":0.5,\"size\":1,\"fee\":999999999999}]}";
+
+        assertProblem(
+                SERVER.call("POST", "/v1/admin/children/K1-1/settlement", ScriptedFront.OPERATOR, body),
+                400,
+                "fee must be within 1000 dollars");
+    }
+
+    @Test
     void anOversizedBodyIsRefusedEvenIfItIsAGoodOrder() throws IOException {
         assertProblem(SERVER.call("POST", "/v1/orders", ALICE, ORDER + " ".repeat(5 << 20)), 413, "65536 bytes");
         assertThat(SERVER.front.submitted).isEmpty();

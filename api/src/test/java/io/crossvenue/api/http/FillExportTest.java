@@ -121,6 +121,19 @@ class FillExportTest {
     }
 
     @Test
+    void anExportWithNoStartHasAStoredFillThatItsVenueDatedBefore1970() throws IOException {
+        Order open = order(1, "a", 1);
+        String child = open.fills().get(0).childId();
+        Fill early = new Fill(child, "early", "alder", 5_000, 1, 0, 1, 11, -1_000_000, LiquidityFlag.MAKER);
+        server.front.onPage =
+                from -> page(null, ended(open, new Correction(Correction.Kind.LATE_FILL, "early", early)));
+
+        assertThat(rows("/v1/fills", ALICE))
+                .extracting(row -> row.get("execId"))
+                .contains("early");
+    }
+
+    @Test
     void aSpanIncludesItsStartAndNotItsEnd() throws IOException {
         server.front.onPage = from -> page(null, order(1, "a", 4));
 

@@ -20,6 +20,9 @@ public record Execution(
         LiquidityFlag liquidity,
         @Nullable Restatement restatement) {
 
+    /** For each contract, as a fee or a rebate. It is far above any overcharge, and keeps an order's totals within a long. */
+    public static final long FEE_MAX_MICROS = 1_000 * 1_000_000L;
+
     public Execution {
         execId = StorableText.of(execId);
         liquidity = Objects.requireNonNullElse(liquidity, LiquidityFlag.UNKNOWN);
@@ -34,9 +37,18 @@ public record Execution(
         return restatement != null && !restatement.bust();
     }
 
+    public boolean feePossible() {
+        long most = Math.min(size, Terms.SIZE_MAX) * FEE_MAX_MICROS;
+        return feeMicros >= -most && feeMicros <= most;
+    }
+
     /** The fill that a bust or a new price tells of. */
     public Execution plain() {
         return new Execution(execId, price, size, feeMicros, venueAtMicros, liquidity, null);
+    }
+
+    public Execution undated() {
+        return new Execution(execId, price, size, feeMicros, 0, liquidity, restatement);
     }
 
     public Execution withPrice(int other) {

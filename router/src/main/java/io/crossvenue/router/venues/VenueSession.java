@@ -116,10 +116,7 @@ public final class VenueSession {
         public void correctionPage(CorrectionPage page) {
             if (live()) {
                 gateway.received(new CorrectionPage(
-                        page.requestId(),
-                        page.atMicros(),
-                        page.reports().stream().filter(ReportCheck::sound).toList(),
-                        page.cursor()));
+                        page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor()));
             }
         }
 

@@ -1,0 +1,43 @@
+package io.crossvenue.adapter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReportCheckTest {
+    private static final long SIZE = 100;
+    private static final long FEE_MAX = SIZE * Execution.FEE_MAX_MICROS;
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -FEE_MAX - 1, FEE_MAX + 1, 5_000_000_000_000_000_000L, Long.MAX_VALUE})
+    void aFeeThatCouldOverflowATotalLeavesTheChildAtRisk(long feeMicros) {
+        assertThat(ReportCheck.vetted(filled(feeMicros, 5))).isInstanceOf(VenueReport.Unclear.class);
+        assertThat(ReportCheck.vetted(List.of(filled(feeMicros, 5)))).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {-FEE_MAX, 0, FEE_MAX})
+    void aMereOverchargeOrRebateIsPassedOn(long feeMicros) {
+        assertThat(ReportCheck.vetted(filled(feeMicros, 5))).isEqualTo(filled(feeMicros, 5));
+        assertThat(ReportCheck.vetted(List.of(filled(feeMicros, 5)))).containsExactly(filled(feeMicros, 5));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -1, 253_402_300_800_000_000L, Long.MAX_VALUE})
+    void aFillWithAnImpossibleDateStandsWithoutIt(long venueAtMicros) {
+        assertThat(ReportCheck.vetted(filled(7, venueAtMicros))).isEqualTo(filled(7, 0));
+        assertThat(ReportCheck.vetted(List.of(filled(7, venueAtMicros)))).containsExactly(filled(7, 0));
+    }
+
+    private static VenueReport.Found filled(long feeMicros, long venueAtMicros) {
+        Execution fill = new Execution("x", 5_000, SIZE, feeMicros, venueAtMicros, LiquidityFlag.TAKER, null);
+        return new VenueReport.Found(
+                "c1", 9, 0, 9, ChildState.FILLED, SIZE, List.of(fill), VenueReport.Trouble.NONE, "");
+    }
+}
