@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -133,6 +134,29 @@ class RecoveryTest {
         cluster.start(forgetful);
 
         cluster.awaitReady();
+    }
+
+    @Test
+    void aLogThatIsDamagedUnderBothRunningReplicasKeepsNoThirdOut() {
+        cluster.machine(forgetful).powerOff();
+        cluster.commit(5).world.runFor(Duration.ofSeconds(1));
+        for (int router : List.of(leader, stale)) {
+            Path newest = cluster.machine(router).disk().files().stream()
+                    .filter(file -> file.startsWith(Cluster.DATA.resolve("shard-0"))
+                            && file.toString().endsWith(".log"))
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            cluster.host(router)
+                    .disk()
+                    .open(newest)
+                    .write(ByteBuffer.allocate(8).putLong(0, -1), 20);
+        }
+
+        cluster.start(forgetful);
+
+        cluster.awaitReady();
+        cluster.commit(1);
+        assertThat(cluster.world.countsByEvent()).containsKey(ReplicationEvent.LOG_DAMAGED);
     }
 
     @Test

@@ -30,7 +30,7 @@ public final class LogFolder {
 
     private volatile Position snapshot = Position.START;
     private volatile long snapshotBytes;
-    private volatile boolean snapshotDamaged;
+    private volatile boolean damaged;
     private volatile boolean spareReady;
 
     public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
@@ -63,7 +63,7 @@ public final class LogFolder {
             syncNames();
         }
         StoredLog stored = read(onTornTail);
-        snapshotDamaged = false;
+        damaged = false;
         snapshot = stored.copy().snapshot().position();
         snapshotBytes = stored.copy().snapshot().state().length;
         return stored;
@@ -71,14 +71,16 @@ public final class LogFolder {
 
     /** What the folder holds now, for a peer. The log may be in use. */
     public ReplicaCopy copy(boolean withLog) {
-        ReplicaCopy copy = withLog ? read(() -> {}).copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
-        snapshotDamaged = !copy.snapshot().position().equals(snapshot);
+        StoredLog stored = withLog ? read(() -> {}) : null;
+        ReplicaCopy copy = stored != null ? stored.copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
+        damaged = !copy.snapshot().position().equals(snapshot)
+                || (stored != null && stored.condition() == StoredLog.Condition.DAMAGED);
         return copy;
     }
 
-    /** Whether the last {@link #copy} could not read the snapshot, and none has been saved since. Any thread may ask. */
-    public boolean snapshotIsDamaged() {
-        return snapshotDamaged;
+    /** Whether the last {@link #copy} could not read the snapshot or the log, and no snapshot has been saved since. Any thread may ask. */
+    public boolean isDamaged() {
+        return damaged;
     }
 
     /**
@@ -105,7 +107,7 @@ public final class LogFolder {
     /** Keeps the snapshot, unless a later one is here, and deletes the segments that it makes needless. */
     public void save(Snapshot newer) {
         if (newer.position().index() > snapshot.index()
-                || (snapshotDamaged && newer.position().equals(snapshot))) {
+                || (damaged && newer.position().equals(snapshot))) {
             write(newer);
         }
         deleteCoveredSegments();
@@ -113,7 +115,7 @@ public final class LogFolder {
 
     private void write(Snapshot kept) {
         WholeFiles.replace(disk, path, SNAPSHOT, format.encode(kept));
-        snapshotDamaged = false;
+        damaged = false;
         snapshot = kept.position();
         snapshotBytes = kept.state().length;
     }

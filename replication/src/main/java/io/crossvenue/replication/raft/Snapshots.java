@@ -61,11 +61,12 @@ final class Snapshots {
         saveNext();
     }
 
-    /** Otherwise a peer that needs the snapshot would wait until the log had grown enough for the next. */
+    /** Otherwise a peer that needs a copy would wait until the log had grown enough for the next. */
     void replaceIfDamaged(Position applied, Supplier<Supplier<byte[]>> capture) {
-        if (folder.snapshotIsDamaged() && !saving && !fetching && !stopped) {
+        if (folder.isDamaged() && !saving && !fetching && !stopped) {
             LOG.error(
-                    "Shard {}: its snapshot file is damaged, so it is writing another. Check the disk", group.shard());
+                    "Shard {}: its snapshot or log file is damaged, so it is writing a new snapshot. Check the disk",
+                    group.shard());
             group.count(ReplicationEvent.LOG_DAMAGED);
             save(applied, capture.get());
         }
