@@ -8,6 +8,8 @@
 
 **Fix.** Every 409 for an open order spends its `amendId` in the log. Answering 429 instead would have changed a documented status.
 
+At first each such id was kept as a hash, so a quoter who went on through a long halt used up the 100,000 and locked the order. A second tester found that. Past 1,000 hashes, rising ids now go into a range (`AmendingTest`).
+
 **Cost.** A client that tries again after that 409 needs a new `amendId`.
 
 **Test.** `LastWordTest.noCopyOfAnAmendmentThatFoundTooManyWaitingIsTakenOnceThereIsRoom`.

@@ -62,7 +62,11 @@ public final class Words {
 
     /** A client's text, cut short for a message. */
     public static String quoted(String text) {
-        return "'" + (text.length() <= QUOTED_MAX ? text : text.substring(0, QUOTED_MAX) + "...") + "'";
+        return "'"
+                + (text.codePointCount(0, text.length()) <= QUOTED_MAX
+                        ? text
+                        : text.substring(0, text.offsetByCodePoints(0, QUOTED_MAX)) + "...")
+                + "'";
     }
 
     public static Refusal invalid(String detail) {

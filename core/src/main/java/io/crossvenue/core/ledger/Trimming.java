@@ -65,7 +65,7 @@ public final class Trimming {
                 || draft.trimmed.idHashes().size() >= ID_HASHES_MAX) {
             return false;
         }
-        draft.trimmed = draft.trimmed.plusSpent(List.of(amendId));
+        draft.trimmed = draft.trimmed.plusRefused(amendId);
         return true;
     }
 

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record Trimmed(int children, int amendments, List<Listing> listings, List<IdRange> ids, List<Long> idHashes) {
     public static final Trimmed NONE = new Trimmed(0, 0, List.of(), List.of(), List.of());
 
+    private static final int HASHES_BEFORE_RANGES = 1_000;
+
     public Trimmed {
         idHashes = IdHashes.of(Objects.requireNonNullElse(idHashes, List.of()));
     }
@@ -30,17 +32,28 @@ public record Trimmed(int children, int amendments, List<Listing> listings, List
         return IdHashes.of(idHashes).has(id) || ids.stream().anyMatch(range -> range.covers(id));
     }
 
-    /** With these amendments dropped too. Each id is kept, in a range if it comes from a counter, and else as its hash. */
+    /** With these amendments dropped too. */
     public Trimmed plusAmendments(List<Amendment> dropped) {
+        return new Trimmed(children, amendments + dropped.size(), listings, ids, idHashes)
+                .plusIds(dropped.stream().map(Amendment::id).toList());
+    }
+
+    /** A range also covers ids that never came, so refused ones get none until there are many. */
+    public Trimmed plusRefused(String id) {
+        return idHashes.size() < HASHES_BEFORE_RANGES ? plusSpent(List.of(id)) : plusIds(List.of(id));
+    }
+
+    /** Each id is kept, in a range if it comes from a counter, and else as its hash. */
+    private Trimmed plusIds(List<String> more) {
         List<IdRange> ranges = ids;
         List<String> uncovered = new ArrayList<>();
-        for (Amendment amendment : dropped) {
-            ranges = IdRange.keepingCounters(ranges, amendment.id());
-            if (ranges.stream().noneMatch(range -> range.covers(amendment.id()))) {
-                uncovered.add(amendment.id());
+        for (String id : more) {
+            ranges = IdRange.keepingCounters(ranges, id);
+            if (ranges.stream().noneMatch(range -> range.covers(id))) {
+                uncovered.add(id);
             }
         }
-        return new Trimmed(children, amendments + dropped.size(), listings, ranges, idHashes).plusSpent(uncovered);
+        return new Trimmed(children, amendments, listings, ranges, idHashes).plusSpent(uncovered);
     }
 
     public Trimmed plusSpent(List<String> spent) {

@@ -23,6 +23,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
@@ -227,6 +228,18 @@ class AmendingTest {
         shard.a.reports(CANCELLED, 0);
         shard.amend(number, new Amendment("again", 0, 4_100));
         assertThat(shard.order(number).terms().limit()).isEqualTo(4_100);
+    }
+
+    @Test
+    void refusedIdsThatCountUpwardsStaySpentAndUseUpNoRoom() {
+        long number = quote(0);
+        IntStream.rangeClosed(1, 5_000).forEach(n -> shard.leader.propose(new Command.SpendAmendId(number, "q-" + n)));
+        shard.commit();
+
+        Trimmed trimmed = shard.order(number).trimmed();
+        assertThat(IntStream.rangeClosed(1, 5_000)).allMatch(n -> trimmed.hasSpent("q-" + n));
+        assertThat(trimmed.hasSpent("q-5001")).isFalse();
+        assertThat(trimmed.idHashes()).hasSizeLessThan(1_100);
     }
 
     private long quote(int amendments) {
