@@ -14,4 +14,8 @@ for an engine that keeps its numbers, and a ClOrdID that the session has never s
 
 A refused cancel's ClOrdID is still a name only in its own session. Its refusal must be told even by a router that can save nothing, since it sends the engine elsewhere.
 
-**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the three after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.
+**What a model-run tester of this fix found.** A trader gave a refused ClOrdID to a new order, which was held up, and cancelled it from another session. The old order was cancelled, and the new one traded: the saved name
+had spared it its tombstone. Now the tombstone comes first. The old order is still the one that is cancelled, since nothing shows that the name was used again.
+And a replacement that got a Reject (3) left no name, even in its own session. It does now, though a Reject does not wait for the save.
+
+**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the five after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.

@@ -147,6 +147,14 @@ final class ClientConnection implements SessionApplication {
         }
     }
 
+    @Override
+    public void rejected(Inbound message) {
+        TradingSession loggedOn = trading;
+        if (loggedOn != null && message.type().equals("G")) {
+            tasks.run(() -> loggedOn.rejected(message));
+        }
+    }
+
     void checkKey() {
         Trader holder = front.desk().traderWithKeyHash(keyHash);
         if (!trader.isEmpty()

@@ -12,11 +12,17 @@ import java.util.function.Supplier;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
 record OrderFinder(Front front, Trader trader) {
-    /** The order that has this name, or else the one that a cancel or a refused replacement with this ClOrdID was for. */
-    CompletableFuture<Order> trace(OrderRef ref) {
-        return orElse(find(ref), () -> findByRefusedName(ref));
+    /** It never fails. */
+    CompletableFuture<Subject> trace(OrderRef ref) {
+        return orElse(
+                        find(ref).thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true)),
+                        () -> findByRefusedName(ref)
+                                .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true, true)))
+                .exceptionally(
+                        failure -> new Subject(ref, ref, !ClusterRequests.passing(ClusterRequests.refusalIn(failure))));
     }
 
+    /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
     private CompletableFuture<Order> find(OrderRef ref) {
         CompletableFuture<Order> named = front.order(trader, ref);
         return ref instanceof OrderRef.ByKey byKey
@@ -41,6 +47,9 @@ record OrderFinder(Front front, Trader trader) {
      */
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
         CompletableFuture<Order> found = find(subject.named());
+        if (subject.refusedElsewhere()) {
+            return orElse(orElse(found, () -> keepOut(subject.named(), origin)), () -> find(subject.root()));
+        }
         if (!subject.root().equals(subject.named())) {
             found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));
         }
@@ -66,8 +75,7 @@ record OrderFinder(Front front, Trader trader) {
         return new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
     }
 
-    private static CompletableFuture<Order> orElse(
-            CompletableFuture<Order> first, Supplier<CompletableFuture<Order>> next) {
+    private static <T> CompletableFuture<T> orElse(CompletableFuture<T> first, Supplier<CompletableFuture<T>> next) {
         return first.exceptionallyCompose(
                 failure -> ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND
                         ? next.get()

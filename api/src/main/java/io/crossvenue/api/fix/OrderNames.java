@@ -44,10 +44,7 @@ final class OrderNames {
         if (earlier != null) {
             return earlier.thenApply(subject -> subject.namedAs(ref));
         }
-        return finder.trace(ref)
-                .handle((order, failure) -> failure == null
-                        ? new Subject(ref, new OrderRef.ByKey(order.key()), true)
-                        : new Subject(ref, ref, !ClusterRequests.passing(ClusterRequests.refusalIn(failure))));
+        return finder.trace(ref);
     }
 
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */

@@ -174,7 +174,7 @@ final class Replacement {
             OrderRef order = reported == null
                     ? subject.root()
                     : new OrderRef.ByKey(reported.order().key());
-            sessionContext.saveRefusedName(message, order, tell, again);
+            sessionContext.saveRefusedName(sessionContext.ownKey(message), order, tell, again);
         }
     }
 

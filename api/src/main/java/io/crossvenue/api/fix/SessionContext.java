@@ -38,11 +38,11 @@ record SessionContext(
                 trader.name(), request.target().symbol(), request.origin().id());
     }
 
-    /** Lets every session of the trader name the order by this request's ClOrdID. */
+    /** Lets every session of the trader name the order by a refused replacement's ClOrdID. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void saveRefusedName(ApplicationRequest.Change request, OrderRef order, Runnable saved, Runnable unsaved) {
+    void saveRefusedName(OrderKey name, OrderRef order, Runnable saved, Runnable unsaved) {
         refusedNames
-                .save(new RefusedNames.Name(ownKey(request), order))
+                .save(new RefusedNames.Name(name, order))
                 .thenAccept(done -> calls.tasks().run(done ? saved : unsaved));
     }
 

@@ -57,10 +57,12 @@ final class SessionRequests {
      * it is known whether a later session may do so too.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void passOver(ApplicationRequest.Replace replace, Runnable saved, Runnable unsaved) {
-        CompletableFuture<Subject> about = trace(replace.target());
-        names.give(sessionContext.ownKey(replace), about).run();
-        about.thenAccept(subject -> sessionContext.saveRefusedName(replace, subject.root(), saved, unsaved));
+    void passOver(String id, OrderTarget target, Runnable saved, Runnable unsaved) {
+        OrderKey own = new OrderTarget(target.symbol(), id, null)
+                .key(sessionContext.trader().name());
+        CompletableFuture<Subject> about = trace(target);
+        names.give(own, about).run();
+        about.thenAccept(subject -> sessionContext.saveRefusedName(own, subject.root(), saved, unsaved));
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */

@@ -4,10 +4,14 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.session.BadField;
+import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
@@ -153,6 +157,19 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
+    /** A replacement is getting a Reject, which waits for nothing. Its ClOrdID still names its order, if both can be read. */
+    void rejected(Inbound replacement) {
+        try {
+            requests.passOver(
+                    replacement.text(Tag.CL_ORD_ID),
+                    OrderTarget.read(replacement, Tag.ORIG_CL_ORD_ID),
+                    () -> {},
+                    () -> {});
+        } catch (BadField | Refusal unreadable) {
+            // The Reject says all that there is to say.
+        }
+    }
+
     private void pauseInputWhileBusy() {
         boolean busy = requests.unfinished() >= REQUESTS_MAX / 2
                 || sessionContext.sink().crowded();
@@ -182,7 +199,7 @@ final class TradingSession implements Front.StreamListener {
                 leave);
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         if (request instanceof ApplicationRequest.Replace replace) {
-            requests.passOver(replace, refuse, leave);
+            requests.passOver(origin.id(), replace.target(), refuse, leave);
         } else {
             refuse.run();
         }

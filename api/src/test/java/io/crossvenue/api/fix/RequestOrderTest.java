@@ -469,6 +469,33 @@ class RequestOrderTest {
     }
 
     @Test
+    void aHeldOrderThatWasGivenARefusedNameDoesNotOutliveItsCancel() {
+        enterAndReplace();
+        alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
+        cluster.holdNextChange();
+        alice.send("D", "11=b|" + BUY_100);
+        bench.logOn("alice").send("F", "11=x|41=b|55=RAIN|54=1");
+
+        cluster.release();
+        bench.settle();
+
+        assertThat(cluster.all()).allMatch(Order::isFinal);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"|1=, false", "|1=, true", "|44=3.1E-1, false", "|44=3.1E-1, true"})
+    void aMalformedReplacementStillNamesItsOrder(String fault, boolean inALaterSession) {
+        enterAndReplace();
+        alice.send(
+                "G", replace("g1", "41=g0", 500).replace("|44=0.55", fault.contains("44") ? "" : "|44=0.55") + fault);
+        assertThat(alice.heard(35)).containsExactly("35=3");
+
+        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
     void aReplacementIsNotRefusedUntilItsNameIsSaved() {
         enterAndReplace();
         cluster.sessionsDown = true;

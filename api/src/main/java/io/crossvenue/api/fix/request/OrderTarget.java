@@ -18,7 +18,7 @@ public record OrderTarget(
     /** The OrderID on a report about something that is not, or not yet, an order. */
     public static final String NO_ORDER = "NONE";
 
-    static OrderTarget read(Inbound message, int clOrdIdTag) {
+    public static OrderTarget read(Inbound message, int clOrdIdTag) {
         String orderId = message.optionalText(Tag.ORDER_ID);
         return new OrderTarget(
                 message.text(Tag.SYMBOL), message.text(clOrdIdTag), NO_ORDER.equals(orderId) ? null : orderId);

@@ -379,6 +379,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             step.run();
         } catch (BadField e) {
             reject(message, e);
+            application.rejected(message);
         }
     }
 

@@ -20,6 +20,9 @@ public interface SessionApplication {
     /** An application message. It may throw {@link BadField}, before it has acted. */
     void message(Inbound message);
 
+    /** The message has been refused with a Reject. */
+    void rejected(Inbound message);
+
     /** A report or a reject has been sent. */
     void reported();
 
