@@ -10,12 +10,13 @@
 The order's own shard would have been the nearer place, but most refusals are for its rate or its lack of a leader. The session's checkpoint is saved whole each time, and serves only one SenderCompID.
 
 **Costs.** A commit on shard 0 before each such refusal; one API thread's refusals share it. While shard 0 has no leader, a replacement that would be refused is tried again and gets no answer, as was already so
-for an engine that keeps its numbers, and a ClOrdID that the session has never seen gets reason 4 and not "unknown". Only a trader's last 1,000 names are kept, and 20,000 in all.
+for an engine that keeps its numbers, and a cancel or status request for a ClOrdID that no order has gets reason 4 and not "unknown". Only a trader's last 1,000 names are kept, and 20,000 in all.
 
 A refused cancel's ClOrdID is still a name only in its own session. Its refusal must be told even by a router that can save nothing, since it sends the engine elsewhere.
 
 **What a model-run tester of this fix found.** A trader gave a refused ClOrdID to a new order, which was held up, and cancelled it from another session. The old order was cancelled, and the new one traded: the saved name
 had spared it its tombstone. Now the tombstone comes first. The old order is still the one that is cancelled, since nothing shows that the name was used again.
 And a replacement that got a Reject (3) left no name, even in its own session. It does now, though a Reject does not wait for the save.
+Without shard 0, one replacement of an unknown name held up every later request on its Symbol. It now holds up none, and its date keeps it from undoing one.
 
-**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the five after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.
+**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the six after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.

@@ -16,10 +16,20 @@ record OrderFinder(Front front, Trader trader) {
     CompletableFuture<Subject> trace(OrderRef ref) {
         return orElse(
                         find(ref).thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true)),
-                        () -> findByRefusedName(ref)
-                                .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true, true)))
-                .exceptionally(
-                        failure -> new Subject(ref, ref, !ClusterRequests.passing(ClusterRequests.refusalIn(failure))));
+                        () -> traceRefusedName(ref))
+                .exceptionally(failure -> new Subject(ref, ref, !isPassing(failure)));
+    }
+
+    /** Without shard 0 it still counts as traced, so that it holds up no other order. Dates keep replacements in order. */
+    private CompletableFuture<Subject> traceRefusedName(OrderRef ref) {
+        return findByRefusedName(ref)
+                .handle((order, failure) -> failure == null
+                        ? new Subject(ref, new OrderRef.ByKey(order.key()), true, true)
+                        : new Subject(ref, ref, true, isPassing(failure)));
+    }
+
+    private static boolean isPassing(Throwable failure) {
+        return ClusterRequests.passing(ClusterRequests.refusalIn(failure));
     }
 
     /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
@@ -48,7 +58,8 @@ record OrderFinder(Front front, Trader trader) {
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
         CompletableFuture<Order> found = find(subject.named());
         if (subject.refusedElsewhere()) {
-            return orElse(orElse(found, () -> keepOut(subject.named(), origin)), () -> find(subject.root()));
+            found = orElse(orElse(found, () -> keepOut(subject.named(), origin)), () -> find(subject.root()));
+            return orElse(found, () -> findByRefusedName(subject.root()));
         }
         if (!subject.root().equals(subject.named())) {
             found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));

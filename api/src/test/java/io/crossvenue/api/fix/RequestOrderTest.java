@@ -468,6 +468,26 @@ class RequestOrderTest {
         assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"41=nosuch", "41=g1"})
+    void aNameThatOnlyShard0CanTraceHoldsUpNoOtherRequestAndUndoesNone(String name) {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice = bench.logOn("alice", alice.cursor);
+        alice.take();
+        cluster.sessionsDown = true;
+
+        alice.queue("G", replace("g2", name, 500));
+        alice.queue("G", replace("g3", "41=g0", 10));
+        alice.send("D", "11=b|" + BUY_100);
+        assertThat(alice.heard(11, 150)).contains("11=g3 150=5", "11=b 150=0");
+
+        cluster.sessionsDown = false;
+        bench.pass(1);
+        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g2");
+        assertThat(size()).isEqualTo(10);
+    }
+
     @Test
     void aHeldOrderThatWasGivenARefusedNameDoesNotOutliveItsCancel() {
         enterAndReplace();
