@@ -7,6 +7,9 @@ public interface QueryTiming {
     /** In place of the time to spare, for a child that nobody is waiting for. */
     long NO_HURRY = Long.MAX_VALUE;
 
+    /** A slow spell may be over long before a wait that was set during it. */
+    long UNHURRIED_MAX_NS = 2_000 * Time.MILLIS;
+
     /** Why a query may need repeating soon. */
     enum Haste {
         /** No trader is waiting for an immediate order to end. */
@@ -26,7 +29,7 @@ public interface QueryTiming {
         long usual = venue.usualRoundTripNs();
         long soonest = Math.max(2 * Time.MILLIS, venue.statusLagNs() + venue.roundTripNs(0.5) * 3 / 10);
         if (spareNs == NO_HURRY) {
-            return Math.max(soonest, 2 * usual);
+            return Math.max(soonest, Math.min(2 * usual, UNHURRIED_MAX_NS));
         }
         return Math.max(soonest, spareNs < 0 ? usual : Math.min(usual * 5 / 4, spareNs - usual));
     }

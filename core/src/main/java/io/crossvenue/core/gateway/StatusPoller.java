@@ -394,11 +394,32 @@ final class StatusPoller {
 
     private void sendCancel(ChildWatch watch) {
         Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
+        if (watch.cancelSentNs == ChildWatch.NEVER) {
+            repeatCancelAfterLastEntry(watch);
+        }
         watch.cancelSentNs = time.nowNs();
         health.sent();
         Objects.requireNonNull(session).cancel(watch.venueOrder);
         if (watch.alarm == null) {
             await(watch, overdueNs());
+        }
+    }
+
+    /** A cancel can overtake its child, whose acknowledgement may then be lost. None can once the child's time of entry is over. */
+    private void repeatCancelAfterLastEntry(ChildWatch watch) {
+        if (watch.acknowledged
+                || watch.venueOrder.immediate()
+                || watch.venueOrder.lastEntryMicros() == 0
+                || !timing.knowsClock()) {
+            return;
+        }
+        long leftMicros = watch.venueOrder.lastEntryMicros() - timing.venueMicros(time.nowNs());
+        if (leftMicros > 0) {
+            time.after(leftMicros * 1_000, () -> {
+                if (!watch.acknowledged) {
+                    cancel(watch);
+                }
+            });
         }
     }
 

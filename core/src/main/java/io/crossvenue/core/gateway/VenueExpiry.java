@@ -23,6 +23,9 @@ public final class VenueExpiry {
     /** A venue's clock that seems this little ahead is taken to agree, since the shard's may be the slow one. */
     static final long SLACK_MICROS = 100_000;
 
+    /** A shard's time comes over links, and may be this far behind. A venue's clock then seems that much further ahead. */
+    private static final long SHARD_BEHIND_MICROS = 50_000;
+
     /** So many children that expire before their orders do give their size back at once. A crowd's waits its turn. */
     private static final int PROMPT_PER_SEC = 200;
 
@@ -154,9 +157,8 @@ public final class VenueExpiry {
     private long onVenueClock(Terms terms) {
         long expireAt = terms.expireAtMicros();
         long offset = timing.venueMicros(time.nowNs()) - time.latestMicros();
-        return expireAt == 0
-                ? UNLIMITED
-                : Math.min(LAST_MICROS, expireAt + (offset > SLACK_MICROS ? offset : Math.min(0, offset)));
+        long shift = Math.abs(offset) > SLACK_MICROS ? offset - SHARD_BEHIND_MICROS : Math.min(0, offset);
+        return expireAt == 0 ? UNLIMITED : Math.min(LAST_MICROS, expireAt + shift);
     }
 
     private long expiry(long end, boolean rests) {

@@ -44,6 +44,17 @@ class QueryTimingTest {
         return pace.spareNs(0);
     }
 
+    @ParameterizedTest
+    @CsvSource({"900, 1800", "1500, 2000", "4000, 2000"})
+    void aSlowSpellPutsTheFirstQueryOffByNoMoreThanTwoSeconds(long tripMillis, long askMillis) {
+        VenueTiming slow = new VenueTiming();
+        for (int i = 0; i < 10; i++) {
+            slow.roundTrip(tripMillis * MILLIS);
+        }
+
+        assertThat(timing.firstAskNs(slow, QueryTiming.NO_HURRY)).isEqualTo(askMillis * MILLIS);
+    }
+
     @Test
     void aChildThatNobodyWaitsForIsAskedAboutLast() {
         assertThat(timing.firstAskNs(venue, QueryTiming.NO_HURRY)).isEqualTo(40 * MILLIS);

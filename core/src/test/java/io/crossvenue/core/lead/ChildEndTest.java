@@ -45,6 +45,20 @@ class ChildEndTest {
         assertThat(shard.order(order).isFinal()).isEqualTo(!sent);
     }
 
+    /** A status that lags would show only much later that the child rests after all. */
+    @ParameterizedTest
+    @CsvSource({"DEADLINE, 2", "ORDERED, 1"})
+    void aCancelThatMayHaveOvertakenItsChildIsSentAgainOnceTheChildHasHadItsTime(Finality finality, int cancels) {
+        TestShard shard = new TestShard(finality);
+        shard.b.drop();
+        shard.cancel(shard.buy(TimeInForce.GTC));
+        assertThat(shard.a.cancels).hasSize(1);
+
+        shard.waitMillis(5_000);
+
+        assertThat(shard.a.cancels).hasSize(cancels);
+    }
+
     @Test
     void anUnwrittenTakerIsDroppedWhenItsOrderIsCancelled() {
         TestShard shard = new TestShard(Finality.ORDERED);

@@ -36,8 +36,8 @@ class VenueExpiryTest {
     @CsvSource({
         "0, 0, 20500, 0",
         "1, 0, 20500, 20500",
-        "1, 60000, 20500, 80500",
-        "1, -60000, 20500, -39500",
+        "1, 60000, 20500, 80450",
+        "1, -60000, 20500, -39550",
         "1, -30, 20500, 20470",
         "1, 30, 20500, 20500",
         "1000000, 30, 20000, 20000",
@@ -56,6 +56,20 @@ class VenueExpiryTest {
         assertThat(a.child().expireMicros())
                 .isEqualTo(sentMs == 0 ? 0 : at(sentMs))
                 .isEqualTo(shard.order(order).children().get(0).intent().expireMicros());
+    }
+
+    /** A shard's time comes from other routers' clocks, and so is behind by the delay of a link. */
+    @ParameterizedTest
+    @CsvSource({"60000, 4", "-60000, 4", "60000, 50", "-60000, 50", "0, 4", "0, 50"})
+    void aShardWhoseTimeIsALinksDelayBehindGivesNoLateExpiry(long offsetMs, long behindMs) {
+        a.clockOffsetMicros = offsetMs * 1_000;
+        shard.time.skewMicros = -behindMs * 1_000;
+        shard.newLeader();
+        shard.b.drop();
+
+        long expireAt = shard.order(rest(20_000)).terms().expireAtMicros();
+
+        assertThat(a.child().expireMicros() - a.clockOffsetMicros).isBetween(expireAt - 50_000, expireAt);
     }
 
     @Test
@@ -192,7 +206,7 @@ class VenueExpiryTest {
         a.clockOffsetMicros = 100_000_000;
         a.reports(ChildState.CANCELLED, 0);
 
-        assertThat(a.orders).extracting(VenueOrder::expireMicros).containsExactly(at(60_000), at(160_000));
+        assertThat(a.orders).extracting(VenueOrder::expireMicros).containsExactly(at(60_000), at(159_950));
     }
 
     @Test
