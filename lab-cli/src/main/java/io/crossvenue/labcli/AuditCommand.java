@@ -23,7 +23,7 @@ final class AuditCommand implements Callable<Integer> {
     @Parameters(paramLabel = "D", description = "A folder with client.jsonl and venues/*.jsonl.")
     Path folder;
 
-    @Option(names = "--allow-paused", description = "Accept orders that are left waiting for an operator.")
+    @Option(names = "--allow-paused", description = "Accept orders that are left paused, whatever the reason.")
     boolean allowPaused;
 
     @Option(

@@ -24,6 +24,7 @@ import io.crossvenue.venue.market.Makers;
 import io.crossvenue.venue.market.MarketDriver;
 import io.crossvenue.venue.record.RecordReplay;
 import io.crossvenue.venue.record.Recorder;
+import io.crossvenue.venue.record.StandingPrices;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.InForce;
 import io.crossvenue.venuefix.feed.Trading;
@@ -45,6 +46,7 @@ public final class Venue {
     private final FinishedChildren finished;
     private final Recorder recorder;
     private final Feed feed;
+    private final StandingPrices standingPrices;
     private final Makers makers;
     private final Engine engine;
     private final OrderGateway gateway;
@@ -66,9 +68,11 @@ public final class Venue {
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
         feed = new Feed(context, contract -> fair.listed(contract, config.venueIndex()));
+        standingPrices = new StandingPrices(context, feed.books(), recorder);
+        feed.books().alsoTell(standingPrices);
         makers = new Makers(context, feed.books(), fair, this::matcher);
         Sessions sessions = new Sessions(context);
-        ReplyPath replies = new ReplyPath(context, sessions);
+        ReplyPath replies = new ReplyPath(context, sessions, recorder);
         engine = new Engine(context, feed.books(), makers, recorder, finished, replies::unasked);
         gateway = new OrderGateway(context, sessions, engine, recorder, replies);
         market = new MarketDriver(context, fair, makers, matcher(), feed);
@@ -110,6 +114,7 @@ public final class Venue {
 
     public void setSettings(SettingsChange change) {
         context.inForce().change(change);
+        recordState();
     }
 
     public void play(VenueEvent event) {
@@ -119,12 +124,15 @@ public final class Venue {
             closeContract(contract(close.contract()));
         } else if (event instanceof VenueEvent.SetListing listing) {
             setListing(contract(listing.contract()), listing.set());
+            recordState();
         } else if (event instanceof VenueEvent.Start start) {
             market.startAt(start.startMicros());
         } else if (event instanceof VenueEvent.Resend) {
             gateway.requestResend();
+            recordState();
         } else if (event instanceof VenueEvent.FeedGap) {
             feed.skipNextChanges();
+            recordState();
         } else if (event instanceof VenueEvent.Undo) {
             undoCount++;
             context.inForce().endAll();
@@ -164,6 +172,7 @@ public final class Venue {
 
     private void start(RecordReplay earlier) {
         recorder.start();
+        recordState();
         earlier.closedContracts().stream()
                 .mapToInt(context::contract)
                 .filter(contract -> contract >= 0)
@@ -198,6 +207,7 @@ public final class Venue {
         gateway.stall(inForce.has(VenueEvent.Stall.class));
         feed.halt(inForce.halted());
         feed.freeze(inForce.has(VenueEvent.FeedFreeze.class));
+        recordState();
         market.wake();
     }
 
@@ -223,7 +233,12 @@ public final class Venue {
         loop().schedule(STATS_NS, this::recordStatsEachSecond);
     }
 
+    private void recordState() {
+        recorder.state(context.inForce());
+    }
+
     private void recordStats() {
+        standingPrices.recordAll();
         if (feed.updates() > recordedUpdates) {
             recorder.stats(feed.updates() - recordedUpdates);
             recordedUpdates = feed.updates();

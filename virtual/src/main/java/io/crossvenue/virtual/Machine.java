@@ -64,6 +64,11 @@ public final class Machine {
         disk.cutPower();
     }
 
+    /** Whether neither way between the two is cut. */
+    public boolean linkedTo(Machine other) {
+        return !cutsTo.contains(other) && !other.cutsTo.contains(this);
+    }
+
     public boolean powered() {
         return powered;
     }

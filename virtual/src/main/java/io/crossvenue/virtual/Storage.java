@@ -78,6 +78,11 @@ public final class Storage {
         return true;
     }
 
+    /** Whether it is full, or has been slowed. */
+    public boolean impaired() {
+        return full || slowSync != null;
+    }
+
     /** While the disk is full, no file can be created or grow. */
     public void setFull(boolean full) {
         this.full = full;

@@ -77,6 +77,14 @@ public final class VirtualHost implements Host {
         pauses++;
     }
 
+    public long skewMicros() {
+        return skewMicros;
+    }
+
+    public boolean paused() {
+        return pauses > 0;
+    }
+
     public void resume() {
         if (pauses > 0 && --pauses == 0) {
             virtualLoops.forEach(VirtualLoop::resume);

@@ -38,6 +38,7 @@ public final class World {
     };
     private long nowNs;
     private long eventsMade;
+    private long cutChanges;
     private long fingerprint;
 
     public World(long seed) {
@@ -109,10 +110,12 @@ public final class World {
     /** Holds what one machine sends to another until as many calls of {@link #heal}. The way back stays open. */
     public void cut(Machine from, Machine to) {
         from.cutsTo.add(to);
+        cutChanges++;
     }
 
     public void heal(Machine from, Machine to) {
         from.cutsTo.remove(to);
+        cutChanges++;
         virtualNetwork.retransmit();
     }
 
@@ -124,7 +127,17 @@ public final class World {
 
     public void healAll() {
         machines.values().forEach(machine -> machine.cutsTo.clear());
+        cutChanges++;
         virtualNetwork.retransmit();
+    }
+
+    /** Grows whenever a link is cut or healed. */
+    public long cutChanges() {
+        return cutChanges;
+    }
+
+    public long countOf(Enum<?> event) {
+        return counts.containsKey(event) ? counts.get(event)[0] : 0;
     }
 
     /** How often each event has been counted, by all processes together. */

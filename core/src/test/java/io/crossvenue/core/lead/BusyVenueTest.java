@@ -11,6 +11,8 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Stop;
@@ -25,6 +27,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A offers 100 at 0.50 and is out of messages. B offers plenty at 0.70. */
 class BusyVenueTest {
@@ -36,6 +39,25 @@ class BusyVenueTest {
         shard.a.asks(5_000, 100);
         shard.b.asks(7_000, 10_000);
         refuseForRate();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A share that waits for a venue claims its size as certain, so a later order ends without it",
+            withExceptions = AssertionError.class)
+    void aLaterOrderGetsTheSizeThatAWaitingShareLeaves() {
+        Terms terms = terms(BUY, 100, 6_000, TimeInForce.IOC);
+        shard.submit(terms);
+        shard.submit(terms);
+        shard.waitMillis(20);
+
+        shard.b.asks(4_900, 100);
+        shard.waitMillis(10);
+        shard.b.reports(ChildState.FILLED, 100, new Execution("x", 4_900, 100, 0));
+        shard.b.asks(4_900, 0);
+        shard.waitMillis(3_000);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L);
     }
 
     @ParameterizedTest

@@ -19,6 +19,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.Test;
 /** Indexes give what a scan would, and a job on many orders is done in slices. */
 class StandingStateTest {
     private static final int MANY = 4 * SlicedJobs.STEPS_PER_SLICE;
+    private static final int CROWD = 3 * MANY;
     private static final int UNFINISHED_MAX = Tactics.STANDARD.unfinishedMax();
     private static final int MOVING_MAX = UNFINISHED_MAX / 2;
 
@@ -73,26 +75,39 @@ class StandingStateTest {
 
     @Test
     void ordersThatExpireTogetherEndAsFastAsTheirCancelsCommit() {
-        restMany(shard.time.wallMicros() + 2_300_000);
+        long expireAtMicros = restCrowd();
+        long withdrawn = withdrawEarlyUntilJustBefore(expireAtMicros);
+        assertThat(withdrawn).isBetween(1L, (long) CROWD - MANY);
 
         shard.logStalled = true;
-        shard.waitMillis(120);
-        assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
+        shard.waitMillis(25);
+        assertThat(stopping()).isEqualTo(withdrawn + UNFINISHED_MAX);
 
         shard.logStalled = false;
         shard.waitMillis(1);
-        assertThat(stopping()).isGreaterThan(4L * UNFINISHED_MAX);
+        assertThat(stopping()).isGreaterThan(withdrawn + 4L * UNFINISHED_MAX);
         confirmCancels(4);
-        assertThat(stopping()).isEqualTo(MANY);
+        assertThat(stopping()).isGreaterThanOrEqualTo(withdrawn + MANY);
         confirmCancels(100);
-        assertThat(stopped(Stop.EXPIRY)).isEqualTo(MANY);
+        assertThat(stopped(Stop.EXPIRY)).isEqualTo(CROWD);
+    }
+
+    @Test
+    void everyCancelOfACrowdLeavesByItsExpiryAndNoOrderStopsBeforeIt() {
+        withdrawEarlyUntilJustBefore(restCrowd());
+
+        confirmCancels(104);
+
+        assertThat(shard.ledger.orders().all())
+                .hasSize(CROWD)
+                .allMatch(order ->
+                        order.stop() == null && order.children().stream().allMatch(Child::settled));
     }
 
     @Test
     void aVenueThatIsShortOfMessagesSetsThePaceByItsAnswers() {
-        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_200, 0, Fees.FREE), Outcome.YES);
-        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "B"), true));
-        restMany(0);
+        useOnlyAVenueWithALimitOf(1_200);
+        restMany();
         assertThat(shard.a.orders).hasSize(MANY);
 
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
@@ -108,17 +123,19 @@ class StandingStateTest {
 
     @Test
     void expiredOrdersGoNearestTheMarketFirst() {
-        long expireAtMicros = shard.time.wallMicros() + 2_300_000;
-        restMany(expireAtMicros);
+        long expireAtMicros = restCrowd();
         long nearer = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_500, TimeInForce.GTD, expireAtMicros));
         long nearest = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
+        long withdrawn = withdrawEarlyUntilJustBefore(expireAtMicros);
+        assertThat(List.of(nearer, nearest))
+                .allMatch(number -> shard.order(number).hold() == null);
 
         shard.logStalled = true;
-        shard.waitMillis(120);
+        shard.waitMillis(25);
 
-        assertThat(stopping()).isEqualTo(UNFINISHED_MAX);
+        assertThat(stopping()).isEqualTo(withdrawn + UNFINISHED_MAX);
         assertThat(List.of(nearer, nearest)).allMatch(this::isStopping);
     }
 
@@ -126,16 +143,23 @@ class StandingStateTest {
     void anOrderThatWaitsToBeStoppedGoesNextWhenThePriceComesTowardsIt() {
         for (Stop why : List.of(Stop.EXPIRY, Stop.KILL_SWITCH)) {
             shard = new TestShard(Finality.ORDERED);
-            long expireAtMicros = shard.time.wallMicros() + (why == Stop.EXPIRY ? 2_300_000 : 60_000_000);
-            restMany(expireAtMicros);
+            long expireAtMicros = why == Stop.EXPIRY ? restCrowd() : restMany(MANY, 60_000_000);
             long sell = rest(new Terms(Side.SELL, Outcome.YES, 100, 8_000, TimeInForce.GTD, expireAtMicros));
             for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
                 venue.shows(true, 5_000, 10);
-                venue.shows(false, 5_100, 10);
+                venue.shows(false, 7_950, 10);
             }
+            if (why == Stop.EXPIRY) {
+                withdrawEarlyUntilJustBefore(expireAtMicros);
+            }
+            for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
+                venue.shows(false, 5_100, 10);
+                venue.shows(false, 7_950, 0);
+            }
+            shard.waitMillis(1);
             shard.logStalled = true;
             shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), why == Stop.KILL_SWITCH));
-            shard.waitMillis(120);
+            shard.waitMillis(why == Stop.EXPIRY ? 24 : 120);
             assertThat(isStopping(sell)).isFalse();
 
             for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
@@ -145,13 +169,13 @@ class StandingStateTest {
             shard.waitMillis(26);
 
             assertThat(isStopping(sell)).isTrue();
-            assertThat(stopping()).isLessThan(MANY);
+            assertThat(stopping()).isLessThan(why == Stop.EXPIRY ? CROWD : MANY);
         }
     }
 
     @Test
     void aKillSwitchStopsAnOrderNearTheMarketBeforeMostOlderOnes() {
-        restMany(0);
+        restMany();
         long near = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTC, 0));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
@@ -166,7 +190,7 @@ class StandingStateTest {
 
     @Test
     void aPriceThatFallsThroughManyOrdersMovesAFewAtATime() {
-        restMany(0);
+        restMany();
         ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
         ScriptedVenue other = used.equals(shard.a) ? shard.b : shard.a;
 
@@ -188,7 +212,7 @@ class StandingStateTest {
 
     @Test
     void aKillSwitchStopsOrdersAtAPaceAndANewLeaderGoesOnWithIt() {
-        restMany(0);
+        restMany();
 
         shard.logStalled = true;
         shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
@@ -203,7 +227,7 @@ class StandingStateTest {
 
     @Test
     void anExpiredOrderDoesNotWaitBehindABacklogOfDecisions() {
-        restMany(0);
+        restMany();
         long expiring =
                 rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 105_000));
         shard.ledger
@@ -221,7 +245,7 @@ class StandingStateTest {
 
     @Test
     void aTradersCancelDoesNotWaitBehindABacklogOfDecisions() {
-        restMany(0);
+        restMany();
         List<Order> backlog = shard.ledger.orders().open().toList();
         long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
         backlog.forEach(order ->
@@ -235,7 +259,7 @@ class StandingStateTest {
 
     @Test
     void aBacklogGoesOnThoughMoreOrdersOvertakeItThanATurnDecides() {
-        restMany(0);
+        restMany();
         List<Order> orders = shard.ledger.orders().open().toList();
         orders.forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
 
@@ -259,7 +283,7 @@ class StandingStateTest {
 
     @Test
     void aVenuesKillSwitchReachesEveryChildThoughTheVenueConfirmsNone() {
-        restMany(0);
+        restMany();
         ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
         assertThat(used.orders).hasSize(MANY);
 
@@ -271,7 +295,7 @@ class StandingStateTest {
 
     @Test
     void theLastOfALongQueueGetsAnOfferThatTheOthersPassOverWhileBooksKeepChanging() {
-        restMany(0);
+        restMany();
         ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
         ScriptedVenue other = used.equals(shard.a) ? shard.b : shard.a;
         Order small = shard.order(shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTC, 0)));
@@ -288,7 +312,7 @@ class StandingStateTest {
 
     @Test
     void aNewLeaderInheritsOverSeveralTurnsAndKnowsEveryChildAtTheEnd() {
-        restMany(0);
+        restMany();
         for (int i = 0; i < 5 * MANY; i++) {
             shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
         }
@@ -309,7 +333,7 @@ class StandingStateTest {
 
     @Test
     void everyRestingChildThatTheListLeavesOutIsAskedAboutAfterAReconnection() {
-        restMany(0);
+        restMany();
         shard.a.drop();
         shard.a.logOn();
         shard.a.lists(List.of(), 0, 0);
@@ -325,18 +349,50 @@ class StandingStateTest {
                         shard.a.orders.stream().map(child -> child.childId()).toList());
     }
 
-    private void restMany(long expireAtMicros) {
+    private void useOnlyAVenueWithALimitOf(int messagesPerSec) {
+        shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, messagesPerSec, 0, Fees.FREE), Outcome.YES);
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "B"), true));
+    }
+
+    private void restMany() {
+        restMany(MANY, 0);
+    }
+
+    /** More orders than could be cancelled at once when they expire. Returns that time. */
+    private long restCrowd() {
+        useOnlyAVenueWithALimitOf(1_000_000);
+        long expireAtMicros = restMany(CROWD, 10_000_000);
+        shard.a.answersEveryQuery();
+        return expireAtMicros;
+    }
+
+    /** Returns their expiry. With no life given, they have none. */
+    private long restMany(int orders, long lifeMicros) {
+        long expireAtMicros = lifeMicros == 0 ? 0 : shard.time.wallMicros() + lifeMicros;
         shard.change(new DeskChange.SetLimits("", Limits.UNSET));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
-        for (int i = 0; i < MANY; i++) {
+        for (int i = 0; i < orders; i++) {
             rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
-            // The clock is slow meanwhile, so that the expiry comes without warning and no order is withdrawn before
-            // it.
-            shard.time.skewMicros = expireAtMicros == 0 ? 0 : -600_000_000;
             shard.waitMillis(1);
         }
         shard.waitMillis(1_100);
-        shard.time.skewMicros = 0;
+        return expireAtMicros;
+    }
+
+    /**
+     * Lets the leader withdraw what it will of orders that expire together, and returns how many that was. It stops just
+     * before the others' cancels are due.
+     */
+    private long withdrawEarlyUntilJustBefore(long expireAtMicros) {
+        while (expireAtMicros - shard.time.wallMicros() > 105_000) {
+            shard.a.answersEveryQuery();
+            confirmCancels(1);
+        }
+        return shard.ledger
+                .orders()
+                .open()
+                .filter(order -> order.hold() == Hold.EXPIRING)
+                .count();
     }
 
     /** For this long, both venues confirm each cancel at once. */

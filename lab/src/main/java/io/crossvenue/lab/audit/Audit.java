@@ -15,6 +15,9 @@ public final class Audit {
     public static final String CLIENT_RECORD = "client.jsonl";
     public static final String VENUE_RECORDS = "venues";
 
+    /** Only the simulator writes it. */
+    public static final String FAULT_RECORD = "faults.jsonl";
+
     private Audit() {}
 
     public static Report of(Path folder) {
@@ -67,7 +70,9 @@ public final class Audit {
             LinePartitions byContract)
             throws IOException {
         RunFacts run = new RunFacts();
-        Records records = new Records(byKey, byOrder, run, violations);
+        PriceCheck prices = new PriceCheck(run, violations);
+        Records records = new Records(byKey, byOrder, run, prices, violations);
+        records.readFaults(client.resolveSibling(FAULT_RECORD));
         records.readClient(client);
         for (Path venue : venues) {
             records.readVenue(venue);
@@ -81,18 +86,24 @@ public final class Audit {
         byKey.drain(new Submits(byOrder, figures, orphans, violations)::join);
 
         Promises promises = new Promises(run, options, violations);
-        ExpiryCheck expiry = new ExpiryCheck(options);
+        ExpiryCheck expiry = new ExpiryCheck(run, options, violations);
+        EndCheck ends = new EndCheck(run, options, violations);
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
             promises.check(parent);
+            run.outages.add(parent);
             expiry.add(parent);
+            ends.add(parent);
+            prices.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
-            figures.add(parent, promises.isHeld(parent));
+            figures.add(parent, ends.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
                 orphans.add(parent);
             }
         });
-        expiry.check(violations);
+        expiry.check();
+        ends.check();
+        prices.check();
         byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }
@@ -100,15 +111,10 @@ public final class Audit {
     /**
      * What to let pass.
      *
-     * @param allowPaused orders left paused, even if the client's record does not say that its scenario allows them
+     * @param allowPaused orders left paused, whatever the reason
      * @param clockSlackMicros how far the client's clock may be from the venues'
-     * @param majorityClockSlow a majority of some shard's clocks may have been slow, so expiries were not exact
      */
-    public record Options(boolean allowPaused, long clockSlackMicros, boolean majorityClockSlow) {
+    public record Options(boolean allowPaused, long clockSlackMicros) {
         public static final Options STRICT = new Options(false, 0);
-
-        public Options(boolean allowPaused, long clockSlackMicros) {
-            this(allowPaused, clockSlackMicros, false);
-        }
     }
 }

@@ -5,9 +5,6 @@ import java.util.List;
 
 /** Checks that an order's trader ends with what the venues have, after busts, new prices and settlements by hand. */
 final class CorrectionChecks {
-    /** What a venue did less than this long before the traders left need not have reached them. */
-    private static final long HEARD_WITHIN_MICROS = 10_000_000;
-
     private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
@@ -19,9 +16,7 @@ final class CorrectionChecks {
     }
 
     void check(Parent parent) {
-        List<Line> made = parent.children.stream()
-                .flatMap(child -> child.corrections.stream())
-                .toList();
+        List<Line> made = parent.corrections();
         if (parent.settledByHand()) {
             checkSettled(parent, made);
             return;
@@ -33,7 +28,7 @@ final class CorrectionChecks {
                 return;
             }
         }
-        List<Line> due = until(made, run.tradersLeft() - HEARD_WITHIN_MICROS);
+        List<Line> due = until(made, run.heardUntil());
         parent.reports.stream()
                 .max(Comparator.comparingLong(report -> report.corrections))
                 .filter(most -> most.corrections < due.size() || most.sizeChange > -busted(due))
@@ -60,7 +55,7 @@ final class CorrectionChecks {
                 return;
             }
         }
-        long due = run.tradersLeft() - HEARD_WITHIN_MICROS;
+        long due = run.heardUntil();
         Line last = parent.reports.stream()
                 .max(Comparator.<Line>comparingLong(report -> report.corrections)
                         .thenComparingLong(report -> report.size))

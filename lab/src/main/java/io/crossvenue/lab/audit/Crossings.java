@@ -16,7 +16,9 @@ final class Crossings {
     /** Files the times at which each of the order's children joined and left a book. */
     static void file(Parent parent, RunFacts run, long clockSlackMicros, LinePartitions byContract) {
         for (Child child : parent.children) {
-            if (run.mayPause() && parent.settledByHand() && deniedBeforeResting(parent, child)) {
+            if (run.venue(child.order.venue).lacksFinality(run)
+                    && parent.settledByHand()
+                    && deniedBeforeResting(parent, child)) {
                 continue;
             }
             long joined = child.restedAt + clockSlackMicros;

@@ -3,6 +3,7 @@ package io.crossvenue.lab.audit;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.math.BigDecimal;
 
 /**
  * One line of a record, of any event; what its event lacks stays empty. Times are in microseconds since the epoch, and
@@ -10,12 +11,17 @@ import java.io.IOException;
  */
 final class Line {
     static final long NEVER = -1;
+    /** For money that a report does not give. */
+    static final long UNKNOWN = Long.MIN_VALUE;
+
+    private static final long FIRST_ROUND_MICROS = 100_000;
 
     Kind kind = Kind.SUBMIT;
     long t;
     /** The venue whose record it is in. */
     String venue = "";
 
+    /** For a fill or its correction, the execution id. */
     String key = "";
     /** An order's id in the client's record, and a child's in a venue's. */
     String id = "";
@@ -25,6 +31,9 @@ final class Line {
     String reason = "";
     String shard = "";
     String via = "";
+    /** For a submit, the only venues that it may use, each between commas; empty for all. */
+    String venues = "";
+
     boolean buy;
     boolean ioc;
     boolean timed;
@@ -43,11 +52,20 @@ final class Line {
     /** For a submit, its limit. */
     long price;
 
+    /** For a report, of all its fills. */
     long fee;
+    /** For a report, its fills' sizes times their prices. */
+    long value;
+    /** For a report, the same two after its corrections. */
+    long tradedFee;
+
+    long tradedValue;
+    /** For a submit, the time that its trader gave it to work. */
+    long workFor = NEVER;
     /** When a report's request began, or when a submit or a child left. */
     long began = NEVER;
 
-    /** For a child, on its venue's clock. */
+    /** For a child, it is on its venue's clock. */
     long expireAt;
     /** Filled in on a submit, from the other lines of its key. */
     long ackedAt = NEVER;
@@ -65,6 +83,25 @@ final class Line {
         return (buy ? price - fill.price : fill.price - price) * fill.size - fill.fee;
     }
 
+    /** For an acknowledged submit, when nothing may fill any more. Its time to work began by its acknowledgement. */
+    long tradesUntil() {
+        long until = expireAt == 0 ? Spans.FOR_EVER : expireAt;
+        return workFor > 0 ? Math.min(until, ackedAt + Math.max(workFor, FIRST_ROUND_MICROS)) : until;
+    }
+
+    boolean mayUse(String venue) {
+        return venues.isEmpty() || venues.contains("," + venue + ",");
+    }
+
+    /** A report's, in words. */
+    String state() {
+        return status + " with " + size + " at t=" + t;
+    }
+
+    static String dollars(long micros) {
+        return BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString();
+    }
+
     boolean isFinal() {
         return status.equals("filled") || status.equals("cancelled") || status.equals("expired");
     }
@@ -72,14 +109,28 @@ final class Line {
     @SuppressWarnings("EnumOrdinal") // The file never outlives this process.
     void writeTo(DataOutput out) throws IOException {
         out.writeByte(kind.ordinal());
-        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via}) {
+        for (String text : new String[] {venue, key, id, contract, status, reason, shard, via, venues}) {
             out.writeUTF(text);
         }
         for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill, byHand}) {
             out.writeBoolean(flag);
         }
         for (long number : new long[] {
-            t, size, price, fee, began, expireAt, ackedAt, cancelAt, corrections, sizeChange, unconfirmed
+            t,
+            size,
+            price,
+            fee,
+            began,
+            expireAt,
+            ackedAt,
+            cancelAt,
+            corrections,
+            sizeChange,
+            unconfirmed,
+            value,
+            tradedFee,
+            tradedValue,
+            workFor
         }) {
             out.writeLong(number);
         }
@@ -96,6 +147,7 @@ final class Line {
         line.reason = text(in);
         line.shard = text(in);
         line.via = text(in);
+        line.venues = text(in);
         line.buy = in.readBoolean();
         line.ioc = in.readBoolean();
         line.timed = in.readBoolean();
@@ -113,6 +165,10 @@ final class Line {
         line.corrections = in.readLong();
         line.sizeChange = in.readLong();
         line.unconfirmed = in.readLong();
+        line.value = in.readLong();
+        line.tradedFee = in.readLong();
+        line.tradedValue = in.readLong();
+        line.workFor = in.readLong();
         return line;
     }
 
@@ -135,7 +191,10 @@ final class Line {
         CORRECTION,
         DONE,
         CANCEL,
+        CANCEL_READ,
         QUERY,
+        /** A reply that the venue delayed or dropped. */
+        WITHHELD,
         ANSWERED,
         /** A fill's execution id, filed apart from its order so that any repeat meets it. */
         EXECUTION;

@@ -50,6 +50,10 @@ record LineFields(JsonNode json) {
         return json.path(key).asBoolean(absent);
     }
 
+    long moneyOr(String key, long absent) {
+        return json.hasNonNull(key) ? money(key) : absent;
+    }
+
     /** Dollars, in millionths. */
     long money(String key) {
         try {

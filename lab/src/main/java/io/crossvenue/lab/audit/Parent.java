@@ -5,7 +5,10 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All that the records say about one order id. */
@@ -17,7 +20,7 @@ final class Parent {
     final List<Child> children = new ArrayList<>();
     /** In the order heard. */
     final List<Line> reports = new ArrayList<>();
-    /** Cancels and queries, including those about children that never arrived. */
+    /** Cancels, queries and replies that were kept back, including those about children that never arrived. */
     final List<Line> requests = new ArrayList<>();
     /** Null if it was never acknowledged. */
     @Nullable
@@ -34,7 +37,7 @@ final class Parent {
                 case SUBMIT -> addSubmit(line);
                 case REPORT -> reports.add(line);
                 case CHILD -> addChild(line, byId);
-                case CANCEL, QUERY -> requests.add(line);
+                case CANCEL, CANCEL_READ, QUERY, WITHHELD -> requests.add(line);
                 default -> addOutcome(line, byId.get(line.id));
             }
         }
@@ -54,6 +57,35 @@ final class Parent {
 
     List<Line> fills() {
         return children.stream().flatMap(child -> child.fills.stream()).toList();
+    }
+
+    List<Line> corrections() {
+        return children.stream().flatMap(child -> child.corrections.stream()).toList();
+    }
+
+    List<Line> requests(Line.Kind kind, String childId) {
+        return requests.stream()
+                .filter(request -> request.kind == kind && request.id.equals(childId))
+                .toList();
+    }
+
+    /** Those that read one of its children, or were asked about one. */
+    Set<String> venues() {
+        return Stream.concat(children.stream().map(child -> child.order), requests.stream())
+                .map(line -> line.venue)
+                .collect(Collectors.toSet());
+    }
+
+    /** A slow answer can be older than the reports that were heard while it was on its way, so it dates from its request. */
+    String lastStatus() {
+        return reports.stream()
+                .reduce((newest, next) -> knownFrom(next) >= knownFrom(newest) ? next : newest)
+                .map(report -> report.status)
+                .orElse("unheard");
+    }
+
+    private static long knownFrom(Line report) {
+        return report.began == Line.NEVER ? report.t : report.began;
     }
 
     boolean settledByHand() {
@@ -134,6 +166,11 @@ final class Parent {
         Child(Line order) {
             this.order = order;
             size = order.size;
+        }
+
+        /** When the venue's engine took it, which can be long after the venue read it. */
+        long arrivedAt() {
+            return restedAt != Line.NEVER ? restedAt : done == null ? Spans.FOR_EVER : done.t;
         }
 
         @Override

@@ -1,38 +1,32 @@
 package io.crossvenue.lab.audit;
 
 import io.crossvenue.lab.audit.Parent.Child;
-import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Checks one order against each promise. It shares no code with the router, so that they cannot err alike. */
 final class Promises {
-    private static final long END_WITHIN_MICROS = 30_000_000;
     private static final long LATE_CHILD_MICROS = 10_000_000;
 
     private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
     private final CorrectionChecks corrections;
+    private final MoneyChecks money;
 
     Promises(RunFacts run, Audit.Options options, Violations violations) {
         this.run = run;
         this.options = options;
         this.violations = violations;
         corrections = new CorrectionChecks(run, options, violations);
-    }
-
-    /** Whether it waits for an operator, in a run where that is allowed. */
-    boolean isHeld(Parent parent) {
-        return (options.allowPaused() || run.mayPause())
-                && parent.ending() == null
-                && lastStatus(parent).equals("paused");
+        money = new MoneyChecks(run, violations);
     }
 
     void check(Parent parent) {
         reportsNeverGoBack(parent);
         corrections.check(parent);
+        money.check(parent);
         reportsNeverRunAhead(parent);
         Line submit = parent.submit;
         if (submit == null) {
@@ -42,8 +36,6 @@ final class Promises {
         Line ending = parent.ending();
         if (ending != null) {
             endsTruly(parent, submit, ending);
-        } else if (!isHeld(parent)) {
-            violations.add("not-final", parent.id + ": last status " + lastStatus(parent));
         }
     }
 
@@ -65,8 +57,8 @@ final class Promises {
                 if (submit.surplus(fill) < 0) {
                     violations.add(
                             "limit-broken",
-                            child + ": " + way(submit) + ", " + fill.size + " at " + dollars(fill.price) + " with fee "
-                                    + dollars(fill.fee) + ", limit " + dollars(submit.price));
+                            child + ": " + way(submit) + ", " + fill.size + " at " + Line.dollars(fill.price)
+                                    + " with fee " + Line.dollars(fill.fee) + ", limit " + Line.dollars(submit.price));
                 }
             }
         }
@@ -92,12 +84,12 @@ final class Promises {
             }
             long floor = streamed ? mostStreamed : most[before];
             if (report.size < floor) {
-                violations.add("filled-decreased", parent.id + ": " + state(report) + ", after " + floor);
+                violations.add("filled-decreased", parent.id + ": " + report.state() + ", after " + floor);
             }
             if (ending != null
                     && (report.isFinal() || (streamed ? endStreamed : ending.t < report.began))
                     && !(report.status.equals(ending.status) && report.size == ending.size)) {
-                violations.add("final-changed", parent.id + ": " + state(ending) + ", then " + state(report));
+                violations.add("final-changed", parent.id + ": " + ending.state() + ", then " + report.state());
             }
             most[i + 1] = Math.max(most[i], report.size);
             ending = ending == null && report.isFinal() ? report : ending;
@@ -117,7 +109,7 @@ final class Promises {
                 confirmed += fills.get(next++).size;
             }
             if (report.size > confirmed) {
-                violations.add("ahead-of-venues", parent.id + ": " + state(report) + ", when venues had " + confirmed);
+                violations.add("ahead-of-venues", parent.id + ": " + report.state() + ", when venues had " + confirmed);
                 return;
             }
         }
@@ -127,16 +119,12 @@ final class Promises {
         // What the venues added after a settlement by hand is a correction, which CorrectionChecks counts.
         boolean byHand = parent.settledByHand();
         long filled = byHand ? ending.size : parent.filled();
-        String ended = parent.id + ": " + state(ending);
+        String ended = parent.id + ": " + ending.state();
         if (ending.size != filled) {
             violations.add("final-total", ended + ", but venues have " + filled);
         }
         if (ending.status.equals("filled") != (filled == submit.size)) {
             violations.add("final-status", ended + ", with " + filled + " of " + submit.size + " at the venues");
-        }
-        if (run.declared()
-                && ending.t > Math.max(run.timedUntil(), submit.expireAt) + END_WITHIN_MICROS + run.cancelAllMicros()) {
-            violations.add("late-final", ended + ", over 30 s after both its expiry and the end of the traffic");
         }
         long endedAt = byHand ? Long.MAX_VALUE : ending.t + options.clockSlackMicros();
         for (Child child : parent.children) {
@@ -161,27 +149,7 @@ final class Promises {
         return child.filled < child.order.size && !mayBeLate;
     }
 
-    /** A slow answer can be older than the reports that were heard while it was on its way, so it dates from its request. */
-    private static String lastStatus(Parent parent) {
-        return parent.reports.stream()
-                .reduce((newest, next) -> knownFrom(next) >= knownFrom(newest) ? next : newest)
-                .map(report -> report.status)
-                .orElse("unheard");
-    }
-
-    private static long knownFrom(Line report) {
-        return report.began == Line.NEVER ? report.t : report.began;
-    }
-
-    private static String state(Line report) {
-        return report.status + " with " + report.size + " at t=" + report.t;
-    }
-
     private static String way(Line order) {
         return (order.buy ? "buy " : "sell ") + order.contract;
-    }
-
-    private static String dollars(long micros) {
-        return BigDecimal.valueOf(micros, 6).stripTrailingZeros().toPlainString();
     }
 }

@@ -24,18 +24,27 @@ final class Records {
     private static final List<String> TIMES_IN_FORCE = List.of("ioc", "gtd", "gtc");
     private static final List<String> STATUSES =
             List.of("working", "paused", "cancelling", "filled", "cancelled", "expired");
+    private static final List<String> MESSAGES = List.of("order", "cancel", "reduce", "query");
     private static final List<String> ENDINGS = List.of("filled", "cancelled", "rejected", "lost");
 
     private final LinePartitions byKey;
     private final LinePartitions byOrder;
     private final RunFacts run;
+    private final PriceCheck prices;
     private final Violations violations;
 
-    Records(LinePartitions byKey, LinePartitions byOrder, RunFacts run, Violations violations) {
+    Records(LinePartitions byKey, LinePartitions byOrder, RunFacts run, PriceCheck prices, Violations violations) {
+        this.prices = prices;
         this.byKey = byKey;
         this.byOrder = byOrder;
         this.run = run;
         this.violations = violations;
+    }
+
+    void readFaults(Path file) throws IOException {
+        if (Files.exists(file)) {
+            read(file, run.outages::read);
+        }
     }
 
     void readClient(Path file) throws IOException {
@@ -64,14 +73,24 @@ final class Records {
 
     void readVenue(Path file) throws IOException {
         String venue = file.getFileName().toString().replaceFirst("\\.jsonl$", "");
+        VenueFacts facts = run.venue(venue);
         read(file, fields -> {
+            long t = fields.whole("t", 0);
             switch (fields.text("event")) {
+                case "start" -> facts.started(t);
+                case "state" -> facts.state(fields);
+                case "close" -> facts.upset(t);
+                case "best" -> prices.read(venue, fields);
+                case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));
+                case "cancelRead" -> byOrder.add(ofChild(Kind.CANCEL_READ, venue, fields));
                 case "order" -> byOrder.add(child(venue, fields));
                 case "fill" -> fill(venue, fields);
-                case "bust", "correct" -> {
-                    Line correction = ofChild(Kind.CORRECTION, venue, fields);
-                    correction.sizeChange = fields.text("event").equals("bust") ? -fields.whole("size", 1) : 0;
-                    byOrder.add(correction);
+                case "correct" -> byOrder.add(trade(Kind.CORRECTION, venue, fields));
+                case "bust" -> {
+                    Line bust = ofChild(Kind.CORRECTION, venue, fields);
+                    bust.key = fields.text("execId");
+                    bust.sizeChange = -fields.whole("size", 1);
+                    byOrder.add(bust);
                 }
                 case "done" -> {
                     Line done = ofChild(Kind.DONE, venue, fields);
@@ -85,12 +104,23 @@ final class Records {
                     byOrder.add(reduce);
                 }
                 case "cancel" -> byOrder.add(ofChild(Kind.CANCEL, venue, fields));
-                case "query" -> byOrder.add(ofChild(Kind.QUERY, venue, fields));
+                case "query" -> {
+                    byOrder.add(ofChild(Kind.QUERY, venue, fields));
+                    facts.tookQuery(t, run.shards());
+                }
                 case "answered" -> byOrder.add(ofChild(Kind.ANSWERED, venue, fields));
-                case "stats" -> run.feedMade(venue, fields.whole("t", 0), fields.whole("updates", 0));
+                case "stats" -> run.feedMade(venue, t, fields.whole("updates", 0));
                 default -> {}
             }
+            if (MESSAGES.contains(fields.text("event"))) {
+                facts.tookMessage(t, run.shards());
+            }
+            if (fields.textOrEmpty("reason").equals("rate-limit")) {
+                facts.refusedForRate(t);
+            }
+            facts.saw(t);
         });
+        facts.endTroubles(Spans.FOR_EVER);
     }
 
     private void read(Path file, Consumer<LineFields> handler) throws IOException {
@@ -125,6 +155,10 @@ final class Records {
         submit.via = fields.textOrEmpty("via");
         submit.began = fields.wholeOr("sent", Line.NEVER);
         submit.expireAt = fields.wholeOr("expireAt", 0);
+        long workForMs = fields.wholeOr("workForMs", Line.NEVER);
+        submit.workFor = workForMs == Line.NEVER ? Line.NEVER : workForMs * 1_000;
+        String venues = fields.textOrEmpty("venues");
+        submit.venues = venues.isEmpty() ? "" : "," + venues + ",";
         run.submitted(submit);
         return submit;
     }
@@ -137,6 +171,10 @@ final class Records {
         report.corrections = fields.wholeOr("corrections", 0);
         report.sizeChange = fields.signedOr("sizeChange", 0);
         report.unconfirmed = fields.wholeOr("unconfirmed", 0);
+        report.value = fields.moneyOr("value", Line.UNKNOWN);
+        report.fee = fields.moneyOr("fees", Line.UNKNOWN);
+        report.tradedValue = fields.moneyOr("tradedValue", Line.UNKNOWN);
+        report.tradedFee = fields.moneyOr("tradedFees", Line.UNKNOWN);
         report.byHand = fields.flag("byHand", false);
         report.began = fields.wholeOr("asked", Line.NEVER);
         if (report.began > report.t) {
@@ -158,14 +196,19 @@ final class Records {
     }
 
     private void fill(String venue, LineFields fields) {
-        Line fill = ofChild(Kind.FILL, venue, fields);
-        fill.price = fields.money("price");
-        fill.size = fields.whole("size", 1);
-        fill.fee = fields.money("fee");
-        byOrder.add(fill);
+        byOrder.add(trade(Kind.FILL, venue, fields));
         Line execution = line(Kind.EXECUTION, fields);
         execution.key = venue + "\n" + fields.text("execId");
         byKey.add(execution);
+    }
+
+    private Line trade(Kind kind, String venue, LineFields fields) {
+        Line trade = ofChild(kind, venue, fields);
+        trade.key = fields.text("execId");
+        trade.price = fields.money("price");
+        trade.size = fields.whole("size", 1);
+        trade.fee = fields.money("fee");
+        return trade;
     }
 
     private Line keyed(Kind kind, LineFields fields) {

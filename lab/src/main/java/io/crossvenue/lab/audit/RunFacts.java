@@ -10,6 +10,11 @@ import java.util.TreeMap;
 
 /** What holds for the run as a whole, gathered in the first pass over its records. */
 final class RunFacts {
+    private static final long HEARD_WITHIN_MICROS = 10_000_000;
+    private static final Set<Kind> BESIDE_ORDERS =
+            Set.of(Kind.ANSWERED, Kind.CANCEL_DUE, Kind.CANCEL_READ, Kind.WITHHELD);
+
+    final Outages outages = new Outages();
     long retries;
     long readsFailed;
     final Samples toRefusal = new Samples();
@@ -18,6 +23,8 @@ final class RunFacts {
     private final Set<String> burstContracts = new HashSet<>();
     private final Map<String, Feed> feeds = new HashMap<>();
     private final Map<String, Samples> reads = new TreeMap<>();
+    private final Map<String, VenueFacts> venues = new TreeMap<>();
+    private final Set<String> shards = new HashSet<>();
     private boolean declared;
     private boolean mayPause;
     private long timedFrom = Long.MAX_VALUE;
@@ -63,12 +70,13 @@ final class RunFacts {
 
     void saw(Line line) {
         lines.merge(line.kind, 1L, Long::sum);
-        if (line.kind != Kind.ANSWERED && line.kind != Kind.CANCEL_DUE) {
+        if (!BESIDE_ORDERS.contains(line.kind)) {
             end = Math.max(end, line.t);
         }
     }
 
     void submitted(Line submit) {
+        shards.add(submit.shard);
         if (submit.burst) {
             burstContracts.add(submit.contract);
         }
@@ -93,6 +101,18 @@ final class RunFacts {
                 .filter(feed -> feed.micros > 0)
                 .mapToLong(feed -> Math.round((double) feed.updates * 1e6 / (double) feed.micros))
                 .sum();
+    }
+
+    VenueFacts venue(String name) {
+        return venues.computeIfAbsent(name, first -> new VenueFacts());
+    }
+
+    Set<String> venueNames() {
+        return venues.keySet();
+    }
+
+    long shards() {
+        return shards.size();
     }
 
     long lines(Kind kind) {
@@ -145,8 +165,8 @@ final class RunFacts {
         tradersLeft = Math.min(tradersLeft, t);
     }
 
-    /** When the first of the traders stopped listening. A record that does not say lasts until its last line. */
-    long tradersLeft() {
-        return tradersLeft == Long.MAX_VALUE ? end : tradersLeft;
+    /** What a venue did by this time must have reached the traders. A record that does not say lasts until its last line. */
+    long heardUntil() {
+        return (tradersLeft == Long.MAX_VALUE ? end : tradersLeft) - HEARD_WITHIN_MICROS;
     }
 }

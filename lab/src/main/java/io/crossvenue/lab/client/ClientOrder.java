@@ -50,7 +50,13 @@ final class ClientOrder {
             submitElsewhere();
         }
         int shard = OrderIds.shardOfContract(order.contract(), floor.shards());
-        floor.record().submit(order, shard, floor.dialer().interfaceOf(order.trader()), sentMicros);
+        floor.record()
+                .submit(
+                        order,
+                        floor.dialer().optionsOf(order),
+                        shard,
+                        floor.dialer().interfaceOf(order.trader()),
+                        sentMicros);
         if (order.cancelAtMicros() != 0) {
             floor.at(order.cancelAtMicros(), () -> cancelFallsDue(order.cancelAtMicros()));
         }

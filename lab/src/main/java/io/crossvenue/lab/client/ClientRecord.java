@@ -2,11 +2,13 @@ package io.crossvenue.lab.client;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the lines of {@code client.jsonl}: what traders sent and heard. For one thread.
@@ -17,12 +19,13 @@ import java.util.function.Consumer;
  *   <li>{@code run}: {@code version} (1), {@code timedFrom}, {@code timedUntil}, {@code mayPause}, and
  *       {@code cancelAllMicros}: the time that standing orders add for ending.
  *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
- *       {@code expireAt, burst}. Its {@code t} is when it was due.
+ *       {@code expireAt, workForMs, venues, burst}. Its {@code t} is when it was due.
  *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
  *       Where they apply: {@code corrections} (how many), {@code unconfirmed} (how many of those take back an
- *       operator's fill), {@code sizeChange}, {@code byHand}.
+ *       operator's fill), {@code sizeChange}, {@code byHand}. A final one has its fills' {@code value} before fees,
+ *       and their {@code fees}; one with corrections has {@code tradedValue} and {@code tradedFees}, as far as it gave them.
  *   <li>{@code read}: {@code what} ({@code list} or {@code book}), {@code asked}, {@code served}: a reader's request
  *       has ended.
  *   <li>{@code unavailable}: {@code asked}: an attempt at a submit that began then has had a 429 or a 503, or the like
@@ -57,7 +60,7 @@ public final class ClientRecord {
     }
 
     /** {@code sentMicros} shows the client's own delay. */
-    void submit(PlannedOrder order, int shard, String via, long sentMicros) {
+    void submit(PlannedOrder order, OrderOptions options, int shard, String via, long sentMicros) {
         Terms terms = order.terms();
         begin(order.dueMicros(), "submit")
                 .key(order)
@@ -72,6 +75,12 @@ public final class ClientRecord {
                 .value("sent", sentMicros);
         if (terms.expireAtMicros() != 0) {
             value("expireAt", terms.expireAtMicros());
+        }
+        if (options.workForMillis() != OrderOptions.UNSET) {
+            value("workForMs", options.workForMillis());
+        }
+        if (!options.venues().isEmpty()) {
+            text("venues", String.join(",", options.venues()));
         }
         if (order.burst()) {
             flag("burst", true);
@@ -109,6 +118,11 @@ public final class ClientRecord {
         OrderUpdate.Corrected corrected = order.corrected();
         if (corrected.corrections() > 0) {
             value("corrections", corrected.corrections()).value("sizeChange", corrected.sizeChange());
+            money("tradedValue", order.traded().value())
+                    .money("tradedFees", order.traded().fees());
+        }
+        if (order.status().isFinal()) {
+            money("value", order.paid().value()).money("fees", order.paid().fees());
         }
         if (corrected.unconfirmed() > 0) {
             value("unconfirmed", corrected.unconfirmed());
@@ -169,6 +183,10 @@ public final class ClientRecord {
     private ClientRecord value(String name, long value) {
         named(name).append(value);
         return this;
+    }
+
+    private ClientRecord money(String name, @Nullable Long micros) {
+        return micros == null ? this : text(name, Dollars.moneyText(micros));
     }
 
     private ClientRecord flag(String name, boolean value) {

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.client;
 
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import java.util.function.Consumer;
 
@@ -9,6 +10,11 @@ public interface Dialer {
 
     /** The record's name for the interface that this trader uses. */
     String interfaceOf(int trader);
+
+    /** The options with which the order is really sent. */
+    default OrderOptions optionsOf(PlannedOrder order) {
+        return order.terms().options();
+    }
 
     /** Submits to any router, apart from the trader's own line. */
     void submitAside(int router, PlannedOrder order, ReplyListener answer);

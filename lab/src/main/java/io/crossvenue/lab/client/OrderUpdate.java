@@ -1,13 +1,40 @@
 package io.crossvenue.lab.client;
 
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Traded;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An order's state, as a router told it.
  *
  * @param clientOrderId the id under which it was submitted
+ * @param paid for its fills
+ * @param traded the same, after its corrections
  */
-public record OrderUpdate(String clientOrderId, String orderId, Status status, long filled, Corrected corrected) {
+public record OrderUpdate(
+        String clientOrderId,
+        String orderId,
+        Status status,
+        long filled,
+        Corrected corrected,
+        Money paid,
+        Money traded) {
+    /**
+     * The totals of some fills, in millionths of a dollar. What the report does not give is null.
+     *
+     * @param value their sizes times their prices, before fees
+     */
+    public record Money(@Nullable Long value, @Nullable Long fees) {
+        public static final Money UNKNOWN = new Money(null, null);
+
+        /** From the figures that the HTTP API gives. */
+        public static Money of(Side side, Traded totals) {
+            return new Money(
+                    totals.averageNetMicros() * totals.size() - side.cost(totals.feesMicros()), totals.feesMicros());
+        }
+    }
+
     /**
      * What stands beside an order's fills.
      *

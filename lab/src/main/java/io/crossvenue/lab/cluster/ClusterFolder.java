@@ -20,8 +20,17 @@ public final class ClusterFolder implements AutoCloseable {
     private static final String DATA = "data";
     private static final String LOGS = "logs";
     private static final String SCRATCH = "tmp";
-    private static final List<String> OURS =
-            List.of(INFO, SCENARIO, CONFIG, DATA, LOGS, SCRATCH, Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Report.FILE);
+    private static final List<String> OURS = List.of(
+            INFO,
+            SCENARIO,
+            CONFIG,
+            DATA,
+            LOGS,
+            SCRATCH,
+            Audit.VENUE_RECORDS,
+            Audit.CLIENT_RECORD,
+            Audit.FAULT_RECORD,
+            Report.FILE);
 
     private final Path root;
     private final FileChannel lock;

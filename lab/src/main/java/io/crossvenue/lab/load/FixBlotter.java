@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FixBlotter {
     private static final int FINISHED_REMEMBERED = 256;
+    private static final int MICROS = 6;
 
     private final Map<String, Booked> open = new HashMap<>();
     private final Set<String> finished = new LinkedHashSet<>();
@@ -30,7 +31,9 @@ final class FixBlotter {
     /** An order's state as the report itself gives it, or null if its CumQty is no longer the sum of its fills. */
     @Nullable
     OrderUpdate stated(FixFields report) {
-        return corrected.containsKey(report.text(Tag.ORDER_ID)) ? null : heard(report, report.number(Tag.CUM_QTY));
+        return corrected.containsKey(report.text(Tag.ORDER_ID))
+                ? null
+                : heard(report, report.number(Tag.CUM_QTY), byAverage(report));
     }
 
     /** Returns the order's state after this event, or null if the event was booked before. */
@@ -52,8 +55,12 @@ final class FixBlotter {
             return null;
         }
         booked.paused = isPaused(report, booked.paused);
-        booked.filled += report.has(Tag.LAST_QTY) ? report.number(Tag.LAST_QTY) : 0;
-        OrderUpdate heard = heard(report, booked.filled);
+        if (report.has(Tag.LAST_QTY)) {
+            booked.filled += report.number(Tag.LAST_QTY);
+            booked.value += report.number(Tag.LAST_QTY) * report.decimal(Tag.LAST_PX, MICROS);
+            booked.fees += report.decimal(Tag.COMMISSION, MICROS);
+        }
+        OrderUpdate heard = heard(report, booked.filled, new OrderUpdate.Money(booked.value, booked.fees));
         if (heard.status().isFinal()) {
             open.remove(orderId);
             finished.add(orderId);
@@ -85,10 +92,15 @@ final class FixBlotter {
         OrderUpdate.Corrected now =
                 corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING).plus(report.text(Tag.EXEC_ID), change);
         corrected.put(orderId, now);
-        return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange());
+        return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange(), OrderUpdate.Money.UNKNOWN);
     }
 
-    private OrderUpdate heard(FixFields report, long filled) {
+    /** Net of corrections. No field gives an order's fees. */
+    private static OrderUpdate.Money byAverage(FixFields report) {
+        return new OrderUpdate.Money(report.number(Tag.CUM_QTY) * report.decimal(Tag.AVG_PX, MICROS), null);
+    }
+
+    private OrderUpdate heard(FixFields report, long filled, OrderUpdate.Money paid) {
         Booked booked = open.get(report.text(Tag.ORDER_ID));
         boolean paused = booked != null && booked.paused;
         Status status = switch (report.character(Tag.ORD_STATUS)) {
@@ -103,12 +115,16 @@ final class FixBlotter {
         String orderId = report.text(Tag.ORDER_ID);
         OrderUpdate.Corrected beside = corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING);
         boolean byHand = report.has(Tag.TEXT) && report.text(Tag.TEXT).endsWith(Child.BY_HAND);
-        return new OrderUpdate(clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside);
+        OrderUpdate.Money traded = beside.corrections() == 0 ? paid : byAverage(report);
+        return new OrderUpdate(
+                clientOrderId, orderId, status, filled, byHand ? beside.settledByHand() : beside, paid, traded);
     }
 
     private static final class Booked {
         private final Set<String> execIds = new HashSet<>();
         private long filled;
+        private long value;
+        private long fees;
         private boolean paused;
     }
 }

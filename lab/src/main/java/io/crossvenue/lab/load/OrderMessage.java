@@ -7,13 +7,16 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Traded;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, String detail) {
     private static final JsonFactory JSON = new JsonFactory();
     private static final int SUBMIT_BYTES = 192;
+    private static final Traded NOTHING = new Traded(0, 0, 0);
 
     static byte[] submit(PlannedOrder order) {
         Terms terms = order.terms();
@@ -61,7 +65,9 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
         String status = "";
         String cursor = "";
         String detail = "";
-        long filled = 0;
+        Side side = Side.BUY;
+        Traded paid = NOTHING;
+        Traded traded = NOTHING;
         boolean live = false;
         OrderUpdate.Corrected corrected = OrderUpdate.Corrected.NOTHING;
         try (JsonParser json = JSON.createParser(text)) {
@@ -72,7 +78,9 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                     case "orderId" -> orderId = json.getText();
                     case "clientOrderId" -> clientOrderId = json.getText();
                     case "status" -> status = json.getText();
-                    case "filled" -> filled = json.getLongValue();
+                    case "side" -> side = json.getText().equals("buy") ? Side.BUY : Side.SELL;
+                    case "filled", "fees", "averageNetPrice" -> paid = withFigure(paid, key, json);
+                    case "traded" -> traded = totals(json);
                     case "children", "corrections" -> corrected = withItems(corrected, json);
                     case "cursor" -> cursor = json.getText();
                     case "live" -> live = true;
@@ -86,8 +94,38 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
         OrderUpdate order = orderId.isEmpty() || status.isEmpty() || !detail.isEmpty()
                 ? null
                 : new OrderUpdate(
-                        clientOrderId, orderId, Status.valueOf(status.toUpperCase(Locale.ROOT)), filled, corrected);
+                        clientOrderId,
+                        orderId,
+                        Status.valueOf(status.toUpperCase(Locale.ROOT)),
+                        paid.size(),
+                        corrected,
+                        OrderUpdate.Money.of(side, paid),
+                        OrderUpdate.Money.of(side, traded));
         return new OrderMessage(order, cursor, live, detail);
+    }
+
+    private static Traded totals(JsonParser json) throws IOException {
+        Traded totals = NOTHING;
+        for (String key = json.nextFieldName(); key != null; key = json.nextFieldName()) {
+            json.nextToken();
+            totals = withFigure(totals, key, json);
+        }
+        return totals;
+    }
+
+    private static Traded withFigure(Traded totals, String key, JsonParser json) throws IOException {
+        return switch (key) {
+            case "filled", "size" -> new Traded(json.getLongValue(), totals.feesMicros(), totals.averageNetMicros());
+            case "fees" -> new Traded(totals.size(), micros(json), totals.averageNetMicros());
+            case "averageNetPrice" -> new Traded(totals.size(), totals.feesMicros(), micros(json));
+            default -> totals;
+        };
+    }
+
+    private static long micros(JsonParser json) throws IOException {
+        return json.hasToken(JsonToken.VALUE_NULL)
+                ? 0
+                : new BigDecimal(json.getText()).movePointRight(6).longValueExact();
     }
 
     /** Reads a list of children or of corrections, whose items are flat. */

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
@@ -35,6 +36,9 @@ final class FrontDialer implements Dialer {
     interface Habits {
         Terms terms(PlannedOrder order);
 
+        /** Those of its terms. */
+        OrderOptions options(PlannedOrder order);
+
         /** A trader has been told of this state. Returns what the record shows of it. */
         OrderUpdate hear(Order order);
     }
@@ -53,6 +57,11 @@ final class FrontDialer implements Dialer {
     @Override
     public String interfaceOf(int trader) {
         return "sim";
+    }
+
+    @Override
+    public OrderOptions optionsOf(PlannedOrder order) {
+        return habits.options(order);
     }
 
     @Override

@@ -253,7 +253,7 @@ final class SimCluster implements Timetable.Stage {
     private Runnable kill(SimRouter router, ScenarioEvent.AtRouters fault) {
         Runnable restart = router.kill();
         if (fault.reboot()) {
-            router.machine().memory().erase();
+            router.loseWitness();
         }
         switch (fault.disk()) {
             case KEPT -> {}

@@ -42,9 +42,9 @@ final class SimRouter {
     private @Nullable VirtualHost process;
     private int holds;
     private long skewMillis;
-    private boolean wasSlow;
     private boolean forgetful;
     private int rivals;
+    private int losses;
     private boolean archiveDamaged;
 
     SimRouter(World world, Machine machine, RouterSettings settings, Policy policy, InvariantChecker checker) {
@@ -192,9 +192,20 @@ final class SimRouter {
         };
     }
 
+    /** How often it has lost its witness or the data on its disk. */
+    int losses() {
+        return losses;
+    }
+
     Runnable powerOff() {
+        losses++;
         machine.powerOff();
         return kill();
+    }
+
+    void loseWitness() {
+        machine.memory().erase();
+        losses++;
     }
 
     Runnable pause() {
@@ -204,18 +215,14 @@ final class SimRouter {
     }
 
     Runnable skew(long millis) {
-        wasSlow |= millis < 0;
         addSkew(millis);
         return () -> addSkew(-millis);
-    }
-
-    boolean wasSlow() {
-        return wasSlow;
     }
 
     /** Changes the disk of a router that is down. */
     void tamper(Consumer<Storage> change) {
         change.accept(machine.disk());
+        losses++;
         forgetful = true;
     }
 
@@ -223,6 +230,7 @@ final class SimRouter {
     SimRouter moveTo(Machine fresh, Membership membership) {
         SimRouter old = new SimRouter(world, machine, settings, policy, checker);
         machine = fresh;
+        losses++;
         configure(membership, settings.archive());
         forgetful = true;
         return old;

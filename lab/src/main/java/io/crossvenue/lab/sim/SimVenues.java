@@ -68,6 +68,12 @@ final class SimVenues {
         return venues.values().stream().map(running -> running.host.machine()).toList();
     }
 
+    Map<String, Machine> machinesByName() {
+        Map<String, Machine> machines = new LinkedHashMap<>();
+        venues.forEach((name, running) -> machines.put(name, running.host.machine()));
+        return machines;
+    }
+
     long sum(ToLongFunction<VenueStats> figure) {
         return venues.values().stream()
                 .map(running -> running.venue.stats())

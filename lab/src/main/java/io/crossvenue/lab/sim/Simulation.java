@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** One scenario, played by the real routers, venues and traders on a seeded world, and then audited. */
@@ -48,6 +49,7 @@ public final class Simulation {
     private final RareFaults rareFaults;
     private final Restore restore;
     private final Loop desk;
+    private final FaultRecord faults;
 
     private Simulation(Setup setup) {
         this.setup = setup;
@@ -64,6 +66,7 @@ public final class Simulation {
                 story::add);
         rareFaults = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster, checker);
+        faults = new FaultRecord(world, cluster, setup.conditions());
     }
 
     /** Leaves the records in the folder, in place of any earlier run's. {@code progress} hears each virtual second. */
@@ -80,7 +83,7 @@ public final class Simulation {
     /** Records that the simulator did not write may be a real desk's, and are never replaced. */
     private static void clearEarlierRun(Path folder) throws IOException {
         boolean ours = Files.exists(folder.resolve(MARKER));
-        for (String name : List.of(Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Report.FILE)) {
+        for (String name : List.of(Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Audit.FAULT_RECORD, Report.FILE)) {
             if (!ours && Files.exists(folder.resolve(name))) {
                 throw new IllegalArgumentException(folder + " already has '" + name
                         + "', which the simulator did not make; choose another folder");
@@ -97,6 +100,7 @@ public final class Simulation {
                 throw new IOException("cannot write " + folder.resolve(Audit.CLIENT_RECORD));
             }
         }
+        faults.writeTo(folder.resolve(Audit.FAULT_RECORD));
         checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
         boolean quiesced = quiesceAndInspect();
         long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;
@@ -120,10 +124,7 @@ public final class Simulation {
             new ShortRetention(world, desk, cluster, setup.scenario(), retentionMillis, found).trade();
             quiesceAndInspect();
         }
-        boolean majorityClockSlow =
-                cluster.routers.stream().filter(SimRouter::wasSlow).count()
-                        > setup.scenario().cluster().replicasOfEachShard() / 2;
-        Report report = Audit.of(folder, new Audit.Options(false, 0, majorityClockSlow), found);
+        Report report = Audit.of(folder, Audit.Options.STRICT, found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
     }
 
@@ -166,7 +167,11 @@ public final class Simulation {
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
-        for (int second = 1; !world.runUntil(() -> finished.isDone() || checker.sawHalt(), SLICE); second++) {
+        BooleanSupplier over = () -> {
+            faults.look();
+            return finished.isDone() || checker.sawHalt();
+        };
+        for (int second = 1; !world.runUntil(over, SLICE); second++) {
             progress.accept(second + " s: " + floor.tally().progress());
         }
     }

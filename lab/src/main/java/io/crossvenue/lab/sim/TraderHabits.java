@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -9,6 +10,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Traded;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.crossvenue.platform.Loop;
@@ -85,7 +87,7 @@ final class TraderHabits implements FrontDialer.Habits {
     @Override
     public Terms terms(PlannedOrder order) {
         checker.submitting(order.clientOrderId());
-        Terms yes = choosy ? withChoices(order) : order.terms();
+        Terms yes = order.terms().with(options(order));
         if (!mirrors || order.clientOrderId().hashCode() % 2 == 0) {
             return yes;
         }
@@ -128,7 +130,17 @@ final class TraderHabits implements FrontDialer.Habits {
                 order.id(),
                 reduced ? Status.CANCELLED : order.status(),
                 order.filled(),
-                corrected(order));
+                corrected(order),
+                inYes(order, new Traded(order.filled(), order.feesMicros(), order.averageNetMicros())),
+                inYes(order, order.traded()));
+    }
+
+    private static OrderUpdate.Money inYes(Order order, Traded totals) {
+        Terms terms = order.terms();
+        long average = terms.outcome() == Outcome.YES
+                ? totals.averageNetMicros()
+                : Dollars.ONE * Dollars.MICROS_PER_PRICE_UNIT - totals.averageNetMicros();
+        return OrderUpdate.Money.of(terms.yesSide(), new Traded(totals.size(), totals.feesMicros(), average));
     }
 
     private static OrderUpdate.Corrected corrected(Order order) {
@@ -140,9 +152,13 @@ final class TraderHabits implements FrontDialer.Habits {
     }
 
     /** By the order's id, so that a repeat has the same terms. */
-    private Terms withChoices(PlannedOrder order) {
+    @Override
+    public OrderOptions options(PlannedOrder order) {
         Terms terms = order.terms();
         OrderOptions options = terms.options();
+        if (!choosy) {
+            return options;
+        }
         RandomGenerator own = new SplittableRandom(order.clientOrderId().hashCode());
         if (own.nextInt(4) == 0) {
             world.count(Whim.CHOSE_VENUES);
@@ -153,7 +169,7 @@ final class TraderHabits implements FrontDialer.Habits {
             world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
             options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
         }
-        return terms.with(options);
+        return options;
     }
 
     private double drawShare(Setup setup) {

@@ -118,7 +118,10 @@ class CorrectionChecksTest {
     }
 
     private static RunRecords paused() {
-        return withFinality(true).order(20, "P", 100).report(500, "P", "paused", 0);
+        return withFinality(true)
+                .order(20, "P", 100)
+                .venue(400, "alder", "query", "P-1", "")
+                .report(500, "P", "paused", 0);
     }
 
     private static RunRecords withFinality(boolean none) {

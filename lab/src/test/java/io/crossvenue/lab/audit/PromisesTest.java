@@ -11,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class PromisesTest {
@@ -52,91 +51,8 @@ class PromisesTest {
                 .isEmpty();
     }
 
-    /** L expires at 1 s and fills on birch at 6 s. Meanwhile a new order reaches this venue each second. */
-    private static RunRecords filledAfterExpiry(String served) {
-        return filledAfterExpiry(served, 22, "ioc", 22);
-    }
-
-    /** A negative {@code sentMs} leaves that time out of the venue's record. */
-    private static RunRecords filledAfterExpiry(String served, long arrivalMs, String timeInForce, long sentMs) {
-        String terms = (sentMs < 0 ? "" : "'sent':" + sentMs * 1_000 + ",")
-                + "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'" + timeInForce + "'";
-        RunRecords records = oneGoodOrder()
-                .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
-                .ack(21, "L", "L")
-                .venue(arrivalMs, "birch", "order", "L-1", terms)
-                .fill(6_000, "birch", "L-1", 5, "0.50", "0")
-                .done(6_000, "birch", "L-1", "filled")
-                .report(6_001, "L", "filled", 5);
-        for (int ms = 2_000; ms < 6_000; ms += 1_000) {
-            records.order(ms, "M" + ms, 1)
-                    .child(ms + 2, served, "M" + ms + "-1", 1)
-                    .done(ms + 2, served, "M" + ms + "-1", "cancelled")
-                    .report(ms + 3, "M" + ms, "cancelled", 0);
-        }
-        return records;
-    }
-
-    /** L expires at 1 s, and was asked to cancel. No order reaches birch after that, as in an outage. */
-    @ParameterizedTest
-    @CsvSource({
-        "1000001, 1100, false",
-        "1000001, 1101, true",
-        "2000000, 2100, false",
-        "2000000, 2101, true",
-        "0, 1100, false",
-        "0, 1101, true"
-    })
-    void onAVenueThatTakesExpiriesALateFillAtRestHasNoExcuse(long childExpiry, long fillMs, boolean condemned) {
-        String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'gtd','expireTime':";
-        RunRecords records = oneGoodOrder()
-                .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
-                .ack(21, "L", "L")
-                .venue(22, "birch", "order", "L-1", terms + 1_000_000)
-                .done(22, "birch", "L-1", "rejected")
-                .venue(30, "birch", "order", "L-2", terms + childExpiry)
-                .venue(30, "birch", "rest", "L-2", "")
-                .venue(1_001, "birch", "cancel", "L-2", "")
-                .fill(fillMs, "birch", "L-2", 5, "0.50", "0")
-                .done(fillMs, "birch", "L-2", "filled")
-                .report(fillMs + 1, "L", "filled", 5);
-
-        assertThat(kinds(records, Audit.Options.STRICT))
-                .containsExactlyElementsOf(condemned ? List.of("fill-after-expiry") : List.of());
-    }
-
-    @Test
-    void aFillAfterExpiryIsExcusedIfTheVenueWasOutOfReachOrHadBeenAskedToCancel() {
-        assertThat(Audit.of(filledAfterExpiry("elm").writeTo(folder.resolve("outage")))
-                        .violations())
-                .isEmpty();
-        assertThat(kinds(filledAfterExpiry("birch").venue(1_001, "birch", "cancel", "L-1", ""), Audit.Options.STRICT))
-                .isEmpty();
-    }
-
-    /** The venue is first asked about L's child at the given time. */
-    private static RunRecords askedAbout(long askedMs, long arrivalMs, String timeInForce) {
-        return filledAfterExpiry("birch", arrivalMs, timeInForce, 22).venue(askedMs, "birch", "query", "L-1", "");
-    }
-
-    @Test
-    void aFillAfterExpiryIsExcusedIfAnImmediateChildWasHeldUpOnItsWay() {
-        assertThat(kinds(askedAbout(900, 5_999, "ioc"), Audit.Options.STRICT)).isEmpty();
-    }
-
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
-                arguments("fill-after-expiry", filledAfterExpiry("birch")),
-                arguments("fill-after-expiry", filledAfterExpiry("birch", 5_999, "ioc", 22)),
-                arguments(
-                        "fill-after-expiry",
-                        filledAfterExpiry("birch", 5_999, "ioc", 5_998).venue(900, "birch", "query", "L-1", "")),
-                arguments(
-                        "fill-after-expiry",
-                        filledAfterExpiry("birch", 5_999, "ioc", -1).venue(900, "birch", "query", "L-1", "")),
-                arguments("fill-after-expiry", askedAbout(5_998, 5_999, "ioc")),
-                arguments("fill-after-expiry", askedAbout(900, 22, "ioc")),
-                arguments("fill-after-expiry", askedAbout(900, 5_999, "gtc")),
                 arguments("desk-crossed", bidAndOffer(39, "0.50")),
                 arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
                 arguments(
@@ -263,12 +179,6 @@ class PromisesTest {
     }
 
     private List<String> kinds(RunRecords records, Audit.Options options) {
-        Report report = Audit.of(records.writeTo(folder), options);
-        assertThat(Audit.of(folder, options, new Violations(), 200).violations())
-                .as("through scratch files")
-                .extracting(Report.Violation::kind)
-                .isEqualTo(
-                        report.violations().stream().map(Report.Violation::kind).toList());
-        return report.violations().stream().map(Report.Violation::kind).toList();
+        return records.kinds(folder, options);
     }
 }

@@ -1,5 +1,7 @@
 package io.crossvenue.lab.audit;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -33,7 +35,8 @@ final class RunRecords {
         return client(
                 ms,
                 "submit",
-                "'key':'%s','side':'buy','contract':'C0','size':%d,'limit':'0.53',%s".formatted(key, size, more));
+                "'key':'%s','side':'buy','contract':'C0','size':%d,'limit':'0.53','shard':0,%s"
+                        .formatted(key, size, more));
     }
 
     RunRecords ack(long ms, String key, String orderId) {
@@ -89,6 +92,56 @@ final class RunRecords {
                         .formatted(ms * 1000, event, keys)
                         .replace('\'', '"'));
         return this;
+    }
+
+    /** What the venue guarantees, from the start. */
+    RunRecords terms(String venue, String finality, String expiry) {
+        return state(0, venue, finality, expiry, false);
+    }
+
+    /** An ordered venue with no expiries takes no orders for this time. */
+    RunRecords away(String venue, long fromMs, long untilMs) {
+        return state(fromMs, venue, "ordered", "none", true).state(untilMs, venue, "ordered", "none", false);
+    }
+
+    private RunRecords state(long ms, String venue, String finality, String expiry, boolean away) {
+        return line(
+                "venues/" + venue + ".jsonl",
+                ms,
+                "state",
+                "'finality':'%s','expiry':'%s','away':%b".formatted(finality, expiry, away));
+    }
+
+    /** Makes it a run of the simulator, which records every fault. */
+    RunRecords simulated() {
+        return fault(0, "start", "'jitterMicros':1000");
+    }
+
+    RunRecords fault(long ms, String event, String keys) {
+        return line(Audit.FAULT_RECORD, ms, event, keys);
+    }
+
+    /** For this time, a new order reaches the venue every 250 ms and finds nothing. */
+    RunRecords serving(String venue, long fromMs, long untilMs) {
+        for (long ms = fromMs; ms < untilMs; ms += 250) {
+            order(ms, "M" + ms, 1)
+                    .child(ms + 2, venue, "M" + ms + "-1", 1)
+                    .done(ms + 2, venue, "M" + ms + "-1", "cancelled")
+                    .report(ms + 3, "M" + ms, "cancelled", 0);
+        }
+        return this;
+    }
+
+    /** The kinds of violation that the audit finds, which must be the same when it works through scratch files. */
+    List<String> kinds(Path folder, Audit.Options options) {
+        List<String> kinds = Audit.of(writeTo(folder), options).violations().stream()
+                .map(Report.Violation::kind)
+                .toList();
+        assertThat(Audit.of(folder, options, new Violations(), 200).violations())
+                .as("through scratch files")
+                .map(Report.Violation::kind)
+                .isEqualTo(kinds);
+        return kinds;
     }
 
     Path writeTo(Path folder) {

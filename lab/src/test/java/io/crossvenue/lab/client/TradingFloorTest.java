@@ -230,7 +230,14 @@ class TradingFloorTest implements Dialer {
     }
 
     private static OrderUpdate heard(Status status) {
-        return new OrderUpdate("1", "K1", status, 0, OrderUpdate.Corrected.NOTHING);
+        return new OrderUpdate(
+                "1",
+                "K1",
+                status,
+                0,
+                OrderUpdate.Corrected.NOTHING,
+                OrderUpdate.Money.UNKNOWN,
+                OrderUpdate.Money.UNKNOWN);
     }
 
     private List<String> events() {

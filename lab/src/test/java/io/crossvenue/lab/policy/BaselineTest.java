@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class BaselineTest {
     private static final Pattern PARENT_ID = Pattern.compile("\"id\":\"(\\w+)-");
 
+    private static final String DEARER = "price-passed-over";
+
     private final Scenario scenario = Runs.campaign(
             "orders.perSec=100",
             "faults.lateOrder=0.05",
@@ -53,20 +55,19 @@ class BaselineTest {
         Report wait = run("wait");
         Report noClaims = run("no-claims");
 
-        assertThat(List.of(standard, wait, noClaims))
-                .flatMap(Report::violations)
-                .isEmpty();
+        assertThat(List.of(standard, noClaims)).flatMap(Report::violations).isEmpty();
+        assertThat(wait.violations()).map(Report.Violation::kind).containsExactly("late-final");
         assertThat(wait.timeToDone().p99())
                 .isGreaterThan(5 * standard.timeToDone().p99());
         assertThat(noClaims.missShare()).isGreaterThan(standard.missShare());
     }
 
     @Test
-    void oneVenueIsSafeAndNeverSplitsAParent() throws IOException {
+    void oneVenueNeverSplitsAParentAndBreaksOnlyThePromiseOfTheBestPrice() throws IOException {
         run("standard");
         assertThat(mostVenuesOfAParent()).isGreaterThan(1);
 
-        assertThat(run("one-venue").violations()).isEmpty();
+        assertThat(run("one-venue").violations()).map(Report.Violation::kind).containsExactly(DEARER);
         assertThat(mostVenuesOfAParent()).isOne();
     }
 
@@ -90,7 +91,9 @@ class BaselineTest {
                         .report())
                 .toList();
 
-        assertThat(reports).flatMap(Report::violations).isEmpty();
+        assertThat(reports)
+                .flatMap(Report::violations)
+                .allMatch(broken -> policy.equals("one-venue") && broken.kind().equals(DEARER));
         return reports.stream().mapToDouble(Report::surplusCents).average().orElseThrow();
     }
 

@@ -2,7 +2,9 @@ package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venuefix.feed.Trading;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntPredicate;
 
 /** Every contract's book, and whether it trades here. */
@@ -15,13 +17,26 @@ public final class Books {
     private final BookSide[] sides;
     private final Trading[] trading;
     private final Listings listings;
+    private final List<BookSide.Watcher> watchers = new ArrayList<>();
 
     public Books(VenueConfig config, IntPredicate listed, BookSide.Watcher watcher) {
         sides = new BookSide[2 * config.contracts()];
-        Arrays.setAll(sides, i -> new BookSide(i / 2, i % 2 == 0, watcher));
+        Arrays.setAll(sides, i -> new BookSide(i / 2, i % 2 == 0, this::changed));
+        watchers.add(watcher);
         trading = new Trading[config.contracts()];
         Arrays.setAll(trading, contract -> listed.test(contract) ? Trading.OPEN : Trading.UNLISTED);
         listings = new Listings(config.venue());
+    }
+
+    /** From now on, this one hears of each change too. */
+    public void alsoTell(BookSide.Watcher another) {
+        watchers.add(another);
+    }
+
+    private void changed(int contract, boolean bid, int price, long size) {
+        for (BookSide.Watcher watcher : watchers) {
+            watcher.level(contract, bid, price, size);
+        }
     }
 
     public BookSide side(int contract, boolean bid) {

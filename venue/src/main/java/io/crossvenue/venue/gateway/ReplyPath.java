@@ -3,6 +3,7 @@ package io.crossvenue.venue.gateway;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.engine.EngineReport;
+import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,38 +12,41 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyPath {
     private final Context context;
     private final Sessions sessions;
+    private final Recorder recorder;
 
-    public ReplyPath(Context context, Sessions sessions) {
+    public ReplyPath(Context context, Sessions sessions, Recorder recorder) {
+        this.recorder = recorder;
         this.context = context;
         this.sessions = sessions;
     }
 
     /** A report that no request asked for goes to the current connection of the child's session. */
     public void unasked(VenueChild child, EngineReport report) {
-        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, () -> report(null, child.session(), report));
+        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, child.id(), () -> report(null, child.session(), report));
     }
 
     void toArrival(OrderLink asker, VenueChild child, List<EngineReport> reports) {
         unlessLost(
                 Fault.LOST_ACK,
                 Fault.LATE_ACK,
+                child.id(),
                 () -> reports.forEach(report -> report(asker, child.session(), report)));
     }
 
     void toCancel(OrderLink asker, String session, EngineReport report) {
-        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, () -> report(asker, session, report));
+        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, report.reply().id(), () -> report(asker, session, report));
     }
 
     /** An answer dies with the connection that asked. */
     void toQuery(OrderLink asker, List<EngineReport> pages) {
-        unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, () -> pages.forEach(asker::send));
+        unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::send));
     }
 
-    private void unlessLost(Fault lost, Fault late, Runnable delivery) {
+    private void unlessLost(Fault lost, Fault late, String id, Runnable delivery) {
         if (context.strikes(lost)) {
-            return;
-        }
-        if (context.strikes(late)) {
+            recorder.withheld(id);
+        } else if (context.strikes(late)) {
+            recorder.withheld(id);
             context.late(delivery);
         } else {
             delivery.run();

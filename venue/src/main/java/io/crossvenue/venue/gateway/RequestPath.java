@@ -36,6 +36,7 @@ final class RequestPath {
             return () -> arrive(link, child);
         }
         if (request instanceof Request.Cancel cancel) {
+            gateway.recorder.cancelRead(cancel.id());
             return () -> replies.toCancel(
                     link,
                     session,

@@ -6,6 +6,10 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
+import io.crossvenue.venue.config.Latency;
+import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.runtime.InForce;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Request;
@@ -21,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Writes the venue's record, in true time. Reports leave through {@link #afterWriting}; a timer writes the rest. */
 public final class Recorder {
@@ -56,6 +61,51 @@ public final class Recorder {
 
     public void start() {
         line("start", () -> json.writeNumberField("version", RecordFormat.VERSION));
+    }
+
+    /** What the venue guarantees, and whether it is in trouble. */
+    public void state(InForce inForce) {
+        VenueSettings settings = inForce.settings();
+        line("state", () -> {
+            json.writeStringField("finality", RecordFormat.of(settings.finality()));
+            json.writeStringField("expiry", RecordFormat.of(settings.expiry()));
+            Latency latency = settings.latencyMs();
+            writeMicros("feedLagMicros", latency.median() + settings.feedLagMs() + settings.feedEveryMs());
+            writeMicros("statusLagMicros", settings.statusLagMs());
+            writeMicros("roundTripMicros", 2 * latency.p99());
+            Double limit = Stream.of(settings.messagesPerSec(), settings.queriesPerSec())
+                    .filter(Objects::nonNull)
+                    .min(Double::compare)
+                    .orElse(null);
+            if (limit != null) {
+                json.writeNumberField("limitPerSec", Math.round(limit));
+            }
+            json.writeBooleanField(
+                    "away",
+                    inForce.halted() || inForce.has(VenueEvent.Cut.class) || inForce.has(VenueEvent.Stall.class));
+            json.writeBooleanField("feedFrozen", inForce.has(VenueEvent.FeedFreeze.class));
+        });
+    }
+
+    void best(StandingPrices.Stood best) {
+        line("best", () -> {
+            json.writeStringField("contract", best.symbol());
+            json.writeStringField("side", best.bid() ? "buy" : "sell");
+            json.writeStringField("price", RecordFormat.dollars(best.price(), 4));
+            json.writeNumberField("size", best.size());
+            json.writeStringField("fee", RecordFormat.dollars(best.feeMicros(), 6));
+            json.writeStringField("worstFee", RecordFormat.dollars(best.worstFeeMicros(), 6));
+            json.writeNumberField("from", best.fromMicros());
+        });
+    }
+
+    /** A fault has delayed or dropped a reply about this child. */
+    public void withheld(String id) {
+        line("withheld", () -> json.writeStringField("id", id));
+    }
+
+    public void cancelRead(String id) {
+        line("cancelRead", () -> json.writeStringField("id", id));
     }
 
     /** Notes a new order. {@code sentMicros} is by its sender's clock, or 0 if it did not say. */
@@ -218,6 +268,10 @@ public final class Recorder {
         json.writeNumberField("size", trade.size());
         json.writeStringField("fee", RecordFormat.dollars(trade.feeMicros(), 6));
         json.writeStringField("liquidity", trade.maker() ? "maker" : "taker");
+    }
+
+    private void writeMicros(String name, double millis) throws IOException {
+        json.writeNumberField(name, Math.round(1000 * millis));
     }
 
     private void reason(Reason reason) throws IOException {

@@ -1,0 +1,45 @@
+# An audit as strict as the promises
+
+**Found by** model-run testers who compared each check with its promise. An excuse now comes only from the venues' and the simulator's records.
+
+| Check | It let through | Now | Spoiled records |
+|---|---|---|---|
+| `not-final` | Any paused order, if some venue was `none` | Only one whose child a `none` venue was asked about, and never had | `EndCheckTest` |
+| `late-final` | Any end within 30 s of the last traffic | Counts from the order's own time, cancel or last fill. The old bound stands too. The `wait` policy fails it. | `EndCheckTest`, `BaselineTest` |
+| `fill-after-expiry` | Any fill after a cancel or in three seconds of service, and more in a seed with slow clocks | No tolerance where the venue could have refused the fill. Elsewhere each moment needs a cause. `workForMs` counts too. | `ExpiryCheckTest` |
+| `final-changed`, `final-total` | Any price or fee | Both are compared, also after corrections and settlements by hand | `MoneyChecksTest` |
+| The best price | Anything | `price-passed-over`, which the `one-venue` policy fails | `PriceCheckTest`, `BaselineTest` |
+| `StandingStateTest` | Early withdrawal, by slowing the clock | The clock is true. The pace is tested on the orders that stay, and every cancel must have left by the expiry. | |
+
+`BestSplitTest` already had colleagues, up to eight takers, late acknowledgements, and slow and busy venues. It buys only.
+
+## How excuses are known
+The venues now record their terms and outages, when they read a cancel, which replies they kept back, and how long each best price stood. The simulator's `FaultRecord` looks at the machines,
+and asks no router who leads or whether it is ready. So any router's fault excuses 3 s for every shard, unless the venues show that shard at work.
+
+A real run has no such record, and a crowded machine stalls unseen. Counting from the clock there would fail runs at random, so only time in which the shard served other orders counts, and the best price is not judged.
+
+## What it found
+- [A child's end on a venue whose clock differs](bug-shard-time-behind.md) was late by a link's delay.
+- [A cancel that overtook its child](bug-cancel-overtakes-child.md) was not repeated for seconds.
+- [A lost report](bug-first-query-after-a-slow-spell.md) was first asked about after 8 s.
+- A fill was booked at its corrected price, on a venue that lists corrections, after an answer that was older than the fill. That code was [replaced](bug-d7-price-before-its-fill.md) meanwhile.
+- **Open:** a share that waits for a busy venue claims its size as certain. A later `ioc` order then ends without it, although the first may go elsewhere. The check excuses a venue near its limit, so it seldom shows this.
+  `BusyVenueTest` has it, marked as expected to fail. Letting later orders doubt that claim was tried, and makes each of them wait behind the busy venue. One order in a simulated `sick-venue` was blamed, probably for this.
+
+## Where the first version was wrong
+Each of these was traced in a seed before the rule changed.
+
+| It blamed the router when | Because |
+|---|---|
+| A single contract's fee was lower than a large fill's, or a better price's fee rounded up past the limit | It knew one fee. It now has the usual one and the worst. |
+| The desk had taken the size, and other firms had put it back | A feed that lags cannot show that. |
+| An earlier order took the size just afterwards | It was that order's. |
+| A share waited for a venue at its message limit, and then found a better price | The other shares' prices were right when they were chosen. |
+| A slow venue's feed or status was seconds behind | It left out the venue's latency and status lag. |
+| Stuck children took turns at a venue that allows 15 queries a second | It left out that limit. |
+| A venue's limit fell from 3,000 messages a second to 5 | No cancel could get through. |
+| A rebooted replica waited for the third router | It counted that replica as a voter. |
+
+## Still looser than the promise
+The price check sees only `ioc` orders, the best level of eight contracts, and venues that the order never tried. On FIX, fees after a correction are not compared.

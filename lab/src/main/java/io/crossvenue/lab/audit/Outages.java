@@ -1,0 +1,128 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Parent.Child;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Tells when a shard could work, without asking any router. The simulator records every fault, so there a shard could
+ * work at any other time. A real machine can stall unseen, so in any run a shard also counts as working while the
+ * records show it serving new orders, and in a real run only then.
+ */
+final class Outages {
+    /** What a fault's start or end may cost a shard: an election, new sessions, and learning what its children did. */
+    private static final long FAILOVER_MICROS = 3_000_000;
+
+    /** A shard was serving a venue for this long around any child that reached it as soon after its submit. */
+    private static final long PROMPT_MICROS = 250_000;
+
+    private static final long SECOND_MICROS = 1_000_000;
+
+    private final Spans failovers = new Spans();
+    private final Spans switches = new Spans();
+    private final Map<String, Spans> withoutMajority = new HashMap<>();
+    private final Map<String, Spans> slowClocks = new HashMap<>();
+    private final Map<List<String>, Spans> routing = new HashMap<>();
+    private final Map<String, Spans> acknowledging = new HashMap<>();
+    private final Map<String, Spans> heldUp = new HashMap<>();
+    private boolean complete;
+    private long jitterMicros;
+
+    /** Takes a line of the simulator's record. */
+    void read(LineFields fields) {
+        long t = fields.whole("t", 0);
+        switch (fields.text("event")) {
+            case "start" -> {
+                complete = true;
+                jitterMicros = fields.whole("jitterMicros", 0);
+            }
+            case "fault" -> failovers.add(t, t + FAILOVER_MICROS);
+            case "killSwitch" -> switches.add(t, Spans.FOR_EVER);
+            case "noMajority" -> addSpan(withoutMajority, fields);
+            case "slowClocks" -> addSpan(slowClocks, fields);
+            case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
+            default -> {}
+        }
+    }
+
+    void add(Parent parent) {
+        Line submit = parent.submit;
+        if (submit == null) {
+            return;
+        }
+        if (submit.ackedAt - submit.t < SECOND_MICROS) {
+            addSlice(of(acknowledging, shardOf(submit)), submit.ackedAt, SECOND_MICROS);
+        }
+        for (Child child : parent.children) {
+            if (child.order.t - submit.t < PROMPT_MICROS) {
+                addSlice(of(routing, List.of(shardOf(submit), child.order.venue)), child.order.t, PROMPT_MICROS);
+            }
+        }
+    }
+
+    /** Whether the run's faults are all known. */
+    boolean complete() {
+        return complete;
+    }
+
+    /** The longest that the simulator's network, disks and threads can hold one step up without any fault. */
+    long jitterMicros() {
+        return jitterMicros;
+    }
+
+    /** How much of this time no fault could keep the order's shard from working. It is 0 unless all faults are known. */
+    long faultless(Line submit, Spans time) {
+        return complete
+                ? withRightClocks(submit, time)
+                        .without(failovers)
+                        .without(of(withoutMajority, submit.shard))
+                        .length()
+                : 0;
+    }
+
+    /** How much of this time the order's shard was sending new orders to the venue. Call it once all are added. */
+    long routing(Line submit, String venue, Spans time) {
+        return withRightClocks(submit, time).shared(of(routing, List.of(shardOf(submit), venue)));
+    }
+
+    /** How much of this time the order's shard was acknowledging new orders. Call it once all are added. */
+    long acknowledging(Line submit, Spans time) {
+        return withRightClocks(submit, time).shared(of(acknowledging, shardOf(submit)));
+    }
+
+    /** Whether the order's shard had a slow clock, and no majority of right ones, at any point of this time. */
+    boolean clocksSlow(Line submit, long from, long until) {
+        return of(slowClocks, submit.shard).meets(from, until);
+    }
+
+    /** When a pause or a cut link could keep a child that had left from reaching the venue. */
+    Spans heldUp(String venue) {
+        return of(heldUp, venue);
+    }
+
+    boolean killSwitchBy(long t) {
+        return switches.meets(t, t + 1);
+    }
+
+    private Spans withRightClocks(Line submit, Spans time) {
+        return time.without(of(slowClocks, submit.shard));
+    }
+
+    private static void addSpan(Map<String, Spans> byShard, LineFields fields) {
+        of(byShard, fields.textOrEmpty("shard")).add(fields.whole("from", 0), fields.whole("t", 0) + FAILOVER_MICROS);
+    }
+
+    private static void addSlice(Spans spans, long t, long slice) {
+        spans.add(t - t % slice, t - t % slice + slice);
+    }
+
+    /** A record that names no shard has each contract stand for one. */
+    private static String shardOf(Line submit) {
+        return submit.shard.isEmpty() ? submit.contract : submit.shard;
+    }
+
+    private static <K> Spans of(Map<K, Spans> spans, K key) {
+        return spans.computeIfAbsent(key, first -> new Spans());
+    }
+}

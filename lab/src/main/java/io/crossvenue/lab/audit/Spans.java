@@ -1,0 +1,65 @@
+package io.crossvenue.lab.audit;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** A set of times, kept as spans that do not touch. Each includes its start and not its end. */
+final class Spans {
+    /** As an end. It leaves room for adding to it. */
+    static final long FOR_EVER = Long.MAX_VALUE / 2;
+
+    private final NavigableMap<Long, Long> ends = new TreeMap<>();
+
+    static Spans of(long from, long until) {
+        return new Spans().add(from, until);
+    }
+
+    Spans add(long from, long until) {
+        if (from < until) {
+            Map.Entry<Long, Long> before = ends.floorEntry(from);
+            long start = before != null && before.getValue() >= from ? before.getKey() : from;
+            NavigableMap<Long, Long> joined = ends.subMap(start, true, until, true);
+            long end = joined.isEmpty()
+                    ? until
+                    : Math.max(until, joined.lastEntry().getValue());
+            joined.clear();
+            ends.put(start, end);
+        }
+        return this;
+    }
+
+    /** The times that are in this and not in the other. */
+    Spans without(Spans other) {
+        Spans left = new Spans();
+        ends.forEach((from, until) -> {
+            long next = from;
+            for (Map.Entry<Long, Long> gap : other.around(from, until).entrySet()) {
+                left.add(next, gap.getKey());
+                next = Math.max(next, gap.getValue());
+            }
+            left.add(next, until);
+        });
+        return left;
+    }
+
+    /** How much time is in both. */
+    long shared(Spans other) {
+        return length() - without(other).length();
+    }
+
+    boolean meets(long from, long until) {
+        return of(from, until).shared(this) > 0;
+    }
+
+    long length() {
+        return ends.entrySet().stream()
+                .mapToLong(span -> span.getValue() - span.getKey())
+                .sum();
+    }
+
+    private NavigableMap<Long, Long> around(long from, long until) {
+        Long before = ends.floorKey(from);
+        return ends.subMap(before == null ? from : before, true, until, false);
+    }
+}

@@ -1,0 +1,142 @@
+package io.crossvenue.lab.audit;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+
+/** What a venue's record says of the venue itself: what it guarantees, and when it was in trouble. */
+final class VenueFacts {
+    /** How long a router may take to be back at work with a venue: to dial, to log on and to ask again. */
+    private static final long RETURN_MICROS = 3_000_000;
+
+    private static final long SECOND_MICROS = 1_000_000;
+
+    /** When it took no orders or cancels, or had only just begun to again. */
+    final Spans away = new Spans();
+
+    /** The same, and also when its feed was broken, its terms had just changed, or it was near its message limit. */
+    final Spans unsteady = new Spans();
+
+    /** When a query may have had to wait its turn. */
+    final Spans shortOfQueries = new Spans();
+
+    private final Deque<Long> messages = new ArrayDeque<>();
+    private final Deque<Long> queries = new ArrayDeque<>();
+    private String finality = "";
+    private boolean exactExpiry;
+    private boolean anyExpiry;
+    private long feedLagMicros;
+    private long statusLagMicros;
+    private long roundTripMicros;
+    private long limitPerSec = Long.MAX_VALUE;
+    private long highestLimitPerSec;
+    private long awaySince = Line.NEVER;
+    private long frozenSince = Line.NEVER;
+    private long lastLineAt = Line.NEVER;
+
+    void saw(long t) {
+        lastLineAt = t;
+    }
+
+    void started(long t) {
+        if (lastLineAt != Line.NEVER) {
+            wasAway(lastLineAt, t);
+        }
+    }
+
+    void state(LineFields fields) {
+        long t = fields.whole("t", 0);
+        finality = fields.oneOf("finality", List.of("ordered", "deadline", "none"));
+        String expiry = fields.oneOf("expiry", List.of("none", "exact", "seconds"));
+        exactExpiry = expiry.equals("exact");
+        anyExpiry = !expiry.equals("none");
+        feedLagMicros = Math.max(feedLagMicros, fields.wholeOr("feedLagMicros", 0));
+        statusLagMicros = Math.max(statusLagMicros, fields.wholeOr("statusLagMicros", 0));
+        roundTripMicros = Math.max(roundTripMicros, fields.wholeOr("roundTripMicros", 0));
+        limitPerSec = fields.wholeOr("limitPerSec", Long.MAX_VALUE);
+        highestLimitPerSec = Math.max(highestLimitPerSec, limitPerSec);
+        if (lastLineAt != Line.NEVER) {
+            upset(t);
+        }
+        endTroubles(t);
+        awaySince = fields.flag("away", false) ? t : Line.NEVER;
+        frozenSince = fields.flag("feedFrozen", false) ? t : Line.NEVER;
+    }
+
+    /** Each shard keeps to its own share of the limit, and keeps a part of that for cancels. */
+    void tookMessage(long t, long shards) {
+        if (2 * shards * inLastSecond(messages, t) >= limitPerSec) {
+            unsteady.add(t, t + SECOND_MICROS);
+        }
+    }
+
+    /** Children that are stuck must share a quarter of a shard's queries. */
+    void tookQuery(long t, long shards) {
+        if (5 * shards * inLastSecond(queries, t) >= limitPerSec) {
+            shortOfQueries.add(t, t + SECOND_MICROS);
+        }
+    }
+
+    private static int inLastSecond(Deque<Long> times, long t) {
+        times.add(t);
+        while (times.element() <= t - SECOND_MICROS) {
+            times.remove();
+        }
+        return times.size();
+    }
+
+    /** A venue that has lowered its limit without a word refuses cancels too. Under its usual one, that is the router's doing. */
+    void refusedForRate(long t) {
+        if (limitPerSec < highestLimitPerSec) {
+            wasAway(t, t);
+        }
+    }
+
+    void upset(long t) {
+        unsteady.add(t, t + RETURN_MICROS);
+    }
+
+    /** Call it too at the record's end, with {@link Spans#FOR_EVER}. */
+    void endTroubles(long t) {
+        if (awaySince != Line.NEVER) {
+            wasAway(awaySince, t);
+        }
+        if (frozenSince != Line.NEVER) {
+            unsteady.add(frozenSince, t + RETURN_MICROS);
+        }
+    }
+
+    /** Whether its "not found" proves nothing. A record of 0.3.0 does not say, and then the run's word counts. */
+    boolean lacksFinality(RunFacts run) {
+        return finality.isEmpty() ? run.mayPause() : finality.equals("none");
+    }
+
+    /** Whether it can be told to refuse a child that arrives late. */
+    boolean stopsLateArrivals() {
+        return exactExpiry || finality.equals("deadline");
+    }
+
+    boolean takesExpiries() {
+        return anyExpiry;
+    }
+
+    /** How long until a request is sent again, if it was refused or its answer was kept back. */
+    long retryMicros() {
+        return SECOND_MICROS + roundTripMicros;
+    }
+
+    /** How long after an event a query can bring news of it. */
+    long answerMicros() {
+        return statusLagMicros + roundTripMicros;
+    }
+
+    /** The most that it has been. */
+    long feedLagMicros() {
+        return feedLagMicros;
+    }
+
+    private void wasAway(long from, long until) {
+        away.add(from, until + RETURN_MICROS);
+        unsteady.add(from, until + RETURN_MICROS);
+    }
+}

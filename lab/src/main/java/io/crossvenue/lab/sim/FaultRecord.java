@@ -1,0 +1,205 @@
+package io.crossvenue.lab.sim;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.virtual.Conditions;
+import io.crossvenue.virtual.Delay;
+import io.crossvenue.virtual.Machine;
+import io.crossvenue.virtual.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Watches the simulated machines, and writes {@code faults.jsonl}: what the audit may take as an excuse. It draws nothing
+ * and schedules nothing, so it leaves a seed's run as it was. Each line has {@code event} and {@code t}:
+ *
+ * <ul>
+ *   <li>{@code start}: {@code jitterMicros}, the longest that a hop, a sync and a handoff take together with no fault.
+ *   <li>{@code fault}: a fault of a router's process, disk, clock or links began or ended, or a shard was handed over or
+ *       moved.
+ *   <li>{@code noMajority}, {@code slowClocks}: {@code shard, from}. Until now, the shard had no majority that was sound
+ *       and linked; or it had a slow clock, and no majority of right ones.
+ *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
+ *   <li>{@code killSwitch}: an operator began to turn one on.
+ * </ul>
+ */
+final class FaultRecord {
+    private static final long LOOK_EVERY_MICROS = 2_000;
+    private static final long RECOVERY_MICROS = 1_000_000;
+
+    private final World world;
+    private final SimCluster cluster;
+    private final List<ObjectNode> lines = new ArrayList<>();
+    private final Map<Spell, Long> spellsSince = new LinkedHashMap<>();
+    private List<Object> state = List.of();
+    private final Map<SimRouter, Integer> lossesSeen = new LinkedHashMap<>();
+    private final Set<Replica> mustRecover = new HashSet<>();
+    private final Set<Replica> couldRecover = new HashSet<>();
+    private long changedAt;
+    private long lookedAt;
+    private boolean switched;
+
+    private record Replica(int shard, SimRouter router) {}
+
+    private record Spell(String event, String key, String value) {}
+
+    FaultRecord(World world, SimCluster cluster, Conditions conditions) {
+        this.world = world;
+        this.cluster = cluster;
+        long jitterNs = Stream.of(conditions.network(), conditions.handoff(), conditions.worker(), conditions.sync())
+                .mapToLong(FaultRecord::longestNs)
+                .sum();
+        line("start", world.wallMicros()).put("jitterMicros", jitterNs / 1_000);
+    }
+
+    /** Call it after every event. */
+    void look() {
+        long now = world.wallMicros();
+        if (now - lookedAt < LOOK_EVERY_MICROS) {
+            return;
+        }
+        List<Object> newState = state();
+        if (!newState.equals(state)) {
+            if (!state.isEmpty()) {
+                line("fault", lookedAt);
+            }
+            state = newState;
+            noteWhoMustRecover(now);
+            for (int shard = 0; shard < cluster.membership().shards(); shard++) {
+                List<SimRouter> replicas = cluster.replicasOf(shard);
+                follow(
+                        new Spell("noMajority", "shard", Integer.toString(shard)),
+                        !hasMajority(voters(shard, replicas), replicas.size()));
+                follow(new Spell("slowClocks", "shard", Integer.toString(shard)), hasSlowClocks(replicas));
+            }
+            cluster.venues
+                    .machinesByName()
+                    .forEach((name, venue) -> follow(new Spell("heldUp", "venue", name), mayHoldUp(venue)));
+        }
+        if (!switched && world.countOf(Trouble.KILL_SWITCH) > 0) {
+            switched = true;
+            line("killSwitch", lookedAt);
+        }
+        lookedAt = now;
+    }
+
+    void writeTo(Path file) throws IOException {
+        List.copyOf(spellsSince.keySet()).forEach(spell -> follow(spell, false));
+        Files.write(file, lines.stream().map(ObjectNode::toString).toList());
+    }
+
+    private List<Object> state() {
+        List<Object> all = new ArrayList<>();
+        all.add(cluster.placement().version());
+        all.add(world.countOf(Trouble.HANDOVER));
+        all.add(world.cutChanges());
+        for (SimRouter router : cluster.routers) {
+            all.add(isSound(router) ? Objects.requireNonNull(router.running()) : router);
+            all.add(isPaused(router));
+            all.add(router.losses());
+            all.add(skewMicros(router));
+        }
+        return all;
+    }
+
+    private void follow(Spell spell, boolean holds) {
+        if (holds) {
+            spellsSince.putIfAbsent(spell, lookedAt);
+        } else if (spellsSince.containsKey(spell)) {
+            line(spell.event, world.wallMicros()).put(spell.key, spell.value).put("from", spellsSince.remove(spell));
+        }
+    }
+
+    /** A replica that could recover under the last state has done so, if that lasted. */
+    private void noteWhoMustRecover(long now) {
+        if (now - changedAt >= RECOVERY_MICROS) {
+            mustRecover.removeAll(couldRecover);
+        }
+        couldRecover.clear();
+        changedAt = now;
+        for (SimRouter router : cluster.routers) {
+            int losses = router.losses();
+            if (losses != lossesSeen.getOrDefault(router, 0)) {
+                lossesSeen.put(router, losses);
+                IntStream.range(0, cluster.membership().shards())
+                        .forEach(shard -> mustRecover.add(new Replica(shard, router)));
+            }
+        }
+    }
+
+    /** One that has lost its witness or its disk needs a majority of others that have not, or else all of the others. */
+    private List<Machine> voters(int shard, List<SimRouter> replicas) {
+        List<Machine> voters = new ArrayList<>();
+        for (SimRouter router : replicas.stream().filter(FaultRecord::isSound).toList()) {
+            List<SimRouter> heard = replicas.stream()
+                    .filter(other -> isSound(other) && other.machine().linkedTo(router.machine()))
+                    .toList();
+            long working = heard.stream()
+                    .filter(other -> !mustRecover.contains(new Replica(shard, other)))
+                    .count();
+            boolean recovers = heard.size() == replicas.size() || working > replicas.size() / 2;
+            if (recovers) {
+                couldRecover.add(new Replica(shard, router));
+            }
+            if (recovers || !mustRecover.contains(new Replica(shard, router))) {
+                voters.add(router.machine());
+            }
+        }
+        return voters;
+    }
+
+    /** Whether one of them could lead: it reaches every venue, and a majority. */
+    private boolean hasMajority(List<Machine> voters, int replicas) {
+        return voters.stream()
+                .filter(leader -> cluster.venues.machines().stream().allMatch(leader::linkedTo))
+                .anyMatch(leader -> voters.stream().filter(leader::linkedTo).count() > replicas / 2);
+    }
+
+    private boolean hasSlowClocks(List<SimRouter> replicas) {
+        long right = replicas.stream()
+                .filter(router -> isSound(router) && skewMicros(router) == 0)
+                .count();
+        return right <= replicas.size() / 2 && replicas.stream().anyMatch(router -> skewMicros(router) < 0);
+    }
+
+    private boolean mayHoldUp(Machine venue) {
+        return cluster.routers.stream()
+                .anyMatch(router -> isPaused(router) || !router.machine().linkedTo(venue));
+    }
+
+    private static boolean isPaused(SimRouter router) {
+        Incarnation running = router.running();
+        return running != null && running.host.paused();
+    }
+
+    private static boolean isSound(SimRouter router) {
+        return router.running() != null
+                && !isPaused(router)
+                && !router.machine().disk().impaired();
+    }
+
+    private static long skewMicros(SimRouter router) {
+        Incarnation running = router.running();
+        return running == null ? 0 : running.host.skewMicros();
+    }
+
+    private ObjectNode line(String event, long t) {
+        ObjectNode line = JsonNodeFactory.instance.objectNode().put("t", t).put("event", event);
+        lines.add(line);
+        return line;
+    }
+
+    private static long longestNs(Delay delay) {
+        return delay.maxNs() + delay.spikeNs();
+    }
+}

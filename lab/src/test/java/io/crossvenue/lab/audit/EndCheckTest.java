@@ -1,0 +1,137 @@
+package io.crossvenue.lab.audit;
+
+import static io.crossvenue.lab.audit.RunRecords.oneGoodOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Order L is submitted at 20 ms, in a run whose traffic lasts for a minute. */
+class EndCheckTest {
+    @TempDir
+    Path folder;
+
+    static Stream<Named<RunRecords>> stuck() {
+        return Stream.of(
+                named("with no child at all", paused(ioc())),
+                named("for a child lost on an ordered venue", paused(lostOn("birch"))),
+                named(
+                        "for a child that the venue without finality knows",
+                        paused(ioc().child(22, "elm", "L-1", 5)
+                                .done(23, "elm", "L-1", "cancelled")
+                                .venue(50, "elm", "query", "L-1", ""))),
+                named("and not even paused", lostOn("elm").report(1_100, "L", "working", 0)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("stuck")
+    void anOrderThatNeverEndsIsCaught(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).containsExactly("not-final");
+    }
+
+    static Stream<Named<RunRecords>> late() {
+        return Stream.of(
+                named("an ioc order in the simulator", ends(ioc().simulated(), 8_100)),
+                named(
+                        "an ioc order on a real shard that serves others",
+                        ends(ioc().serving("alder", 5_000, 17_000), 17_000)),
+                named(
+                        "after its time to work",
+                        ends(order("'timeInForce':'ioc','workForMs':100").simulated(), 3_200)),
+                named(
+                        "after its expiry",
+                        ends(order("'timeInForce':'gtd','expireAt':1000000").simulated(), 4_100)),
+                named(
+                        "after its cancel",
+                        ends(order("'timeInForce':'gtc'").simulated().client(1_000, "cancel", "'key':'L'"), 4_100)),
+                named(
+                        "after it had all filled",
+                        order("'timeInForce':'gtc'")
+                                .simulated()
+                                .child(22, "birch", "L-1", 5)
+                                .fill(23, "birch", "L-1", 5, "0.50", "0")
+                                .done(23, "birch", "L-1", "filled")
+                                .report(3_100, "L", "filled", 5)),
+                named(
+                        "though a venue that it never used was away",
+                        ends(ioc().simulated().away("birch", 10, 20_000), 20_000)),
+                named(
+                        "long after one answer was lost",
+                        ends(lostOn("birch").simulated().venue(6_000, "birch", "withheld", "L-1", ""), 9_100)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("late")
+    void anOrderThatEndsLateIsCaught(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).containsExactly("late-final");
+    }
+
+    static Stream<Named<RunRecords>> excused() {
+        return Stream.of(
+                named("paused for a child lost on a venue without finality", paused(lostOn("elm"))),
+                named(
+                        "paused for a child that never reached such a venue",
+                        paused(ioc().venue(50, "elm", "query", "L-1", ""))),
+                named("settled long after such a loss", ends(lostOn("elm").simulated(), 50_000)),
+                named("in time", ends(ioc().simulated(), 8_000)),
+                named(
+                        "within its time to work",
+                        ends(order("'timeInForce':'ioc','workForMs':20000").simulated(), 20_100)),
+                named("its venue was away", ends(lostOn("birch").simulated().away("birch", 30, 20_000), 21_000)),
+                named(
+                        "its venue had no queries to spare",
+                        ends(
+                                lostOn("birch")
+                                        .simulated()
+                                        .line(
+                                                "venues/birch.jsonl",
+                                                30,
+                                                "state",
+                                                "'finality':'ordered','expiry':'none','limitPerSec':5")
+                                        .venue(6_000, "birch", "query", "list1", ""),
+                                9_000)),
+                named(
+                        "an answer was lost",
+                        ends(lostOn("birch").simulated().venue(6_000, "birch", "withheld", "L-1", ""), 9_000)),
+                named(
+                        "its shard had no majority",
+                        ends(ioc().simulated().fault(20_000, "noMajority", "'shard':0,'from':30000"), 21_000)),
+                named("a real shard served nobody", ends(ioc(), 21_000)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("excused")
+    void aDelayThatNoRouterCouldAvoidPasses(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    private static RunRecords order(String terms) {
+        return oneGoodOrder()
+                .client(0, "run", "'timedFrom':0,'timedUntil':60000000,'mayPause':true")
+                .terms("birch", "ordered", "none")
+                .terms("elm", "none", "none")
+                .submit(20, "L", 5, terms)
+                .ack(21, "L", "L");
+    }
+
+    private static RunRecords ioc() {
+        return order("'timeInForce':'ioc'");
+    }
+
+    private static RunRecords lostOn(String venue) {
+        return ioc().child(22, venue, "L-1", 5).done(23, venue, "L-1", "lost").venue(25, venue, "query", "L-1", "");
+    }
+
+    private static RunRecords paused(RunRecords records) {
+        return records.report(1_100, "L", "paused", 0);
+    }
+
+    private static RunRecords ends(RunRecords records, long ms) {
+        return records.report(ms, "L", "cancelled", 0);
+    }
+}

@@ -1,0 +1,159 @@
+package io.crossvenue.lab.audit;
+
+import static io.crossvenue.lab.audit.RunRecords.oneGoodOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Order L expires at 1 s, and its one child fills on birch. */
+class ExpiryCheckTest {
+    @TempDir
+    Path folder;
+
+    static Stream<Named<RunRecords>> late() {
+        return Stream.of(
+                named("at rest, on a venue of exact expiries", rests(1_001).terms("birch", "ordered", "exact")),
+                named("at rest, on a venue of whole seconds", rests(1_900).terms("birch", "ordered", "seconds")),
+                named("on arrival, on a venue of deadlines", takes(22, 1_001).terms("birch", "deadline", "none")),
+                named(
+                        "on arrival, on a venue of exact expiries",
+                        takes(22, 1_001).terms("birch", "ordered", "exact")),
+                named(
+                        "after its time to work, on a venue of deadlines",
+                        filled(
+                                        oneGoodOrder()
+                                                .submit(20, "L", 5, "'timeInForce':'ioc','workForMs':500")
+                                                .ack(21, "L", "L")
+                                                .child(22, "birch", "L-1", 5),
+                                        522)
+                                .terms("birch", "deadline", "none")),
+                named(
+                        "though clocks were slow at another time",
+                        rests(1_500)
+                                .terms("birch", "ordered", "exact")
+                                .simulated()
+                                .fault(9_000, "slowClocks", "'shard':0,'from':8000000")),
+                named(
+                        "though the clocks of another shard were slow",
+                        rests(1_500)
+                                .terms("birch", "ordered", "exact")
+                                .simulated()
+                                .fault(900, "slowClocks", "'shard':1,'from':0")),
+                named("with no cancel and no fault", rests(1_002).simulated()),
+                named("though a fault was long over", rests(3_200).simulated().fault(100, "fault", "'version':1")),
+                named(
+                        "long after a refused cancel that was not sent again",
+                        cancelled(rests(2_500).simulated(), 950, 951)),
+                named("long after it overtook its cancel, on a venue of deadlines", overtaken("deadline")),
+                named("though the venue refused messages over its usual limit", refusedAtALimitOf(100)),
+                named("with a cancel that came late", cancelled(rests(1_200).simulated(), 1_190, 1_201)),
+                named(
+                        "while its shard served the venue for a second",
+                        rests(2_100).serving("birch", 1_000, 2_000)),
+                named(
+                        "long after a refused cancel, while its shard served the venue",
+                        cancelled(rests(4_000), 950, 951).serving("birch", 2_000, 4_000)),
+                named(
+                        "though a fault began, while its shard served the venue",
+                        rests(2_100)
+                                .simulated()
+                                .fault(900, "fault", "'version':1")
+                                .serving("birch", 1_000, 2_000)),
+                named(
+                        "on arrival, having left late by the record of the venue",
+                        takes(1_500, 1_501).simulated().venue(900, "birch", "query", "L-1", "")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("late")
+    void aLateFillIsCaught(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).containsExactly("fill-after-expiry");
+    }
+
+    static Stream<Named<RunRecords>> excused() {
+        return Stream.of(
+                named("at the very expiry", rests(1_000).terms("birch", "ordered", "exact")),
+                named(
+                        "the clocks were slow when it was sent",
+                        rests(1_500)
+                                .terms("birch", "ordered", "exact")
+                                .simulated()
+                                .fault(900, "slowClocks", "'shard':0,'from':0")),
+                named(
+                        "the venue had read its cancel in time",
+                        cancelled(rests(1_200).simulated(), 950, 1_201)),
+                named("it arrived after its cancel, on a venue without finality", overtaken("none")),
+                named("the venue had lowered its limit, and refused messages", refusedAtALimitOf(5)),
+                named("the venue was away", rests(6_000).simulated().away("birch", 800, 5_900)),
+                named("a router had just failed", rests(2_000).simulated().fault(800, "fault", "'version':1")),
+                named(
+                        "the shard had no majority",
+                        rests(6_000).simulated().fault(5_900, "noMajority", "'shard':0,'from':800000")),
+                named("a real shard reached only other venues", rests(6_000).serving("elm", 1_000, 6_000)),
+                named(
+                        "the venue held it, and keeps no deadline",
+                        takes(22, 3_000).simulated().terms("birch", "ordered", "seconds")),
+                named(
+                        "a cut link held it",
+                        takes(3_000, 3_001).simulated().fault(3_000, "heldUp", "'venue':'birch','from':10000")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("excused")
+    void aFillThatNothingCouldStopPasses(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    private static RunRecords rests(long fillMs) {
+        return filled(
+                submitted()
+                        .venue(
+                                22,
+                                "birch",
+                                "order",
+                                "L-1",
+                                "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'gtc'")
+                        .venue(23, "birch", "rest", "L-1", ""),
+                fillMs);
+    }
+
+    private static RunRecords overtaken(String finality) {
+        return cancelled(rests(2_500).simulated().terms("birch", finality, "none"), 22, 22);
+    }
+
+    private static RunRecords refusedAtALimitOf(int perSec) {
+        String state = "'finality':'ordered','expiry':'none','limitPerSec':";
+        return rests(2_000)
+                .simulated()
+                .line("venues/birch.jsonl", 0, "state", state + 100)
+                .line("venues/birch.jsonl", 500, "state", state + perSec)
+                .venue(900, "birch", "query", "list1", "'reason':'rate-limit'");
+    }
+
+    private static RunRecords takes(long readMs, long fillMs) {
+        return filled(submitted().child(readMs, "birch", "L-1", 5), fillMs);
+    }
+
+    private static RunRecords submitted() {
+        return oneGoodOrder()
+                .submit(20, "L", 5, "'timeInForce':'gtd','expireAt':1000000")
+                .ack(21, "L", "L");
+    }
+
+    private static RunRecords filled(RunRecords records, long ms) {
+        return records.fill(ms, "birch", "L-1", 5, "0.50", "0")
+                .done(ms, "birch", "L-1", "filled")
+                .report(ms + 1, "L", "filled", 5);
+    }
+
+    private static RunRecords cancelled(RunRecords records, long readMs, long refusedMs) {
+        return records.venue(readMs, "birch", "cancelRead", "L-1", "")
+                .venue(refusedMs, "birch", "cancel", "L-1", "'reason':'unknown-order'");
+    }
+}

@@ -1,0 +1,127 @@
+package io.crossvenue.lab.audit;
+
+import static io.crossvenue.lab.audit.RunRecords.oneGoodOrder;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Named.named;
+
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Named;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Order L buys 100 at up to 0.53, from 5 s to 5.01 s. Birch shows an offer with a fee of a cent. */
+class PriceCheckTest {
+    private static final String IOC = "'timeInForce':'ioc'";
+
+    @TempDir
+    Path folder;
+
+    static Stream<Named<RunRecords>> passedOver() {
+        return Stream.of(
+                named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
+                named("it filled nothing", offer(unfilled(IOC), "0.52", 4_000, 6_000)),
+                named(
+                        "the offer stood in two parts",
+                        offer(offer(pays("0.52"), "0.50", 4_000, 5_005), "0.50", 5_005, 6_000)),
+                named("a colleague rested behind the offer", colleagueOffers("0.51")),
+                named("a colleague took only part of the offer", colleagueTakes(60, 4_950, 4_953)),
+                named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
+                named(
+                        "its venues included birch",
+                        offer(unfilled(IOC + ",'venues':'alder,birch'"), "0.50", 4_000, 6_000)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("passedOver")
+    void anOrderThatPassedOverABetterPriceIsCaught(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).containsExactly("price-passed-over");
+    }
+
+    static Stream<Named<RunRecords>> explained() {
+        return Stream.of(
+                named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
+                named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
+                named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
+                named("the offer went", offer(pays("0.52"), "0.50", 4_000, 5_005)),
+                named(
+                        "the offer went and came back",
+                        offer(offer(pays("0.52"), "0.50", 4_000, 5_001), "0.50", 5_004, 6_000)),
+                named("a colleague rested ahead of the offer", colleagueOffers("0.50")),
+                named("a colleague took as much as the offer", colleagueTakes(100, 4_950, 4_953)),
+                named("an earlier order came for the offer", colleagueTakes(100, 4_950, 5_023)),
+                named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
+                named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
+                named(
+                        "birch lost its child",
+                        offer(unfilled(IOC), "0.50", 4_000, 6_000)
+                                .child(5_002, "birch", "L-1", 100)
+                                .done(5_003, "birch", "L-1", "lost")),
+                named(
+                        "birch was near its message limit",
+                        offer(pays("0.52"), "0.50", 4_000, 6_000)
+                                .line(
+                                        "venues/birch.jsonl",
+                                        0,
+                                        "state",
+                                        "'finality':'ordered','expiry':'none','limitPerSec':2")
+                                .venue(4_900, "birch", "query", "list1", "")),
+                named(
+                        "birch was away",
+                        offer(pays("0.52"), "0.50", 4_000, 6_000).away("birch", 4_500, 5_500)),
+                named(
+                        "a router had just failed",
+                        offer(pays("0.52"), "0.50", 4_000, 6_000).fault(4_500, "fault", "'version':1")),
+                named(
+                        "a kill switch was on",
+                        offer(unfilled(IOC), "0.50", 4_000, 6_000).fault(4_500, "killSwitch", "'version':1")));
+    }
+
+    @ParameterizedTest
+    @MethodSource("explained")
+    void aChoiceThatTheMarketOrAFaultExplainsPasses(RunRecords records) {
+        assertThat(records.kinds(folder, Audit.Options.STRICT)).isEmpty();
+    }
+
+    private static RunRecords submitted(String terms) {
+        return oneGoodOrder().simulated().submit(5_000, "L", 100, terms).ack(5_001, "L", "L");
+    }
+
+    private static RunRecords unfilled(String terms) {
+        return submitted(terms).report(5_010, "L", "cancelled", 0);
+    }
+
+    private static RunRecords pays(String price) {
+        return submitted(IOC)
+                .child(5_002, "alder", "L-1", 100)
+                .fill(5_003, "alder", "L-1", 100, price, "0")
+                .done(5_003, "alder", "L-1", "filled")
+                .report(5_010, "L", "filled", 100);
+    }
+
+    private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
+        String keys = "'contract':'C0','side':'sell','price':'%s','size':100,'fee':'0.01','worstFee':'0.01','from':%d";
+        return records.line("venues/birch.jsonl", untilMs, "best", keys.formatted(price, fromMs * 1_000));
+    }
+
+    private static RunRecords colleagueOffers(String price) {
+        String keys = "'contract':'C0','side':'sell','size':5,'timeInForce':'gtc'";
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .client(100, "submit", "'key':'M','limit':'0.40'," + keys)
+                .ack(101, "M", "M")
+                .venue(102, "birch", "order", "M-1", keys + ",'price':'" + price + "'")
+                .venue(103, "birch", "rest", "M-1", "")
+                .done(7_000, "birch", "M-1", "cancelled")
+                .report(7_001, "M", "cancelled", 0);
+    }
+
+    private static RunRecords colleagueTakes(long size, long submitMs, long ms) {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .order(submitMs, "M", size)
+                .child(ms - 1, "birch", "M-1", size)
+                .fill(ms, "birch", "M-1", size, "0.50", "0")
+                .done(ms, "birch", "M-1", "filled")
+                .report(ms + 1, "M", "filled", size);
+    }
+}
