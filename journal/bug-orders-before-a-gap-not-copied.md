@@ -8,6 +8,8 @@
 
 **Fix.** A copy begins at the oldest order that is kept, crosses the gap, and takes over where it ends. The holdings are copied first, since the source may have skipped older orders too.
 
+The first fix crossed only a gap that was marked as accepted, and 0.3.0 marked it on one router alone. A second tester found that. A copy now crosses any gap.
+
 **Cost.** None.
 
-**Test.** `ShardArchiveTest.theOrdersBeforeAnAcceptedGapOutliveEveryMachine`.
+**Test.** `ShardArchiveTest.theOrdersBeforeAnAcceptedGapOutliveEveryMachine`, and `OrderStoreContract.aCopyTakesTheOrdersBeforeAGapThatIsNotMarkedAsALoss`.

@@ -27,7 +27,8 @@ sealed interface ArchiveMessage {
     /**
      * Every order that is kept with a version above {@code after}, through {@code through}. Older ones may have been removed.
      *
-     * @param lostThrough where the sender's last accepted gap ends
+     * @param wholeAfter where the sender's last gap of any kind ends
+     * @param lostThrough where its last accepted one ends
      */
     record Orders(
             long after,
@@ -35,6 +36,7 @@ sealed interface ArchiveMessage {
             List<Aged> orders,
             long highestRemoved,
             long removedDeadlineMicros,
+            long wholeAfter,
             long lostThrough)
             implements ArchiveMessage {}
 

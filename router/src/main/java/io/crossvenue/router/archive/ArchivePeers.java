@@ -119,7 +119,8 @@ final class ArchivePeers {
                 .filter(archivePeer -> archivePeer.standing.held() > position)
                 .min(Comparator.comparing((Fellow archivePeer) -> archivePeer.standing.synced() <= position)
                         .thenComparing(archivePeer -> archivePeer.link == avoid)
-                        .thenComparingLong(archivePeer -> Math.max(position, archivePeer.standing.wholeAfter())))
+                        .thenComparingLong(archivePeer -> Math.max(position, archivePeer.standing.wholeAfter()))
+                        .thenComparingLong(archivePeer -> -archivePeer.standing.lostThrough()))
                 .map(archivePeer -> archivePeer.link)
                 .orElse(null);
     }

@@ -28,9 +28,15 @@ record ArchivePosition(
         removedDeadlineMicros = removedDeadlineMicros == 0 && wholeAfter > 0 ? UNKNOWN : removedDeadlineMicros;
     }
 
-    /** Orders through this version are too old to be copied. Those before an accepted gap are not. */
-    long keptAfter() {
-        return wholeAfter > lostThrough ? wholeAfter : removedThrough;
+    ArchivePosition knowingOfLoss(long version) {
+        return new ArchivePosition(
+                through,
+                wholeAfter,
+                removedThrough,
+                clockMillis,
+                Math.max(lostThrough, version),
+                highestRemoved,
+                removedDeadlineMicros);
     }
 
     ArchivePosition storedThrough(long version) {

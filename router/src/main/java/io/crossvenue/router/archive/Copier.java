@@ -84,7 +84,7 @@ final class Copier {
             return store -> store.accept(page);
         }
         ArchiveMessage.Orders page = (ArchiveMessage.Orders) answer;
-        if (Math.max(page.after(), page.lostThrough()) > Math.max(position, holdingsThrough)) {
+        if (page.wholeAfter() > Math.max(position, holdingsThrough)) {
             holdingsFrom = Rows.HOLDINGS_START;
             passThrough = Long.MAX_VALUE;
             return null;

@@ -251,7 +251,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     ArchiveMessage.Orders ordersPage(long after, long last) {
         while (true) {
             ArchivePosition before = position;
-            long from = Math.max(after, before.keptAfter());
+            long from = Math.max(after, before.removedThrough());
             List<ArchiveMessage.Aged> orders = new ArrayList<>();
             long end = Math.min(last, before.through());
             long[] through = {from};
@@ -266,13 +266,14 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 return row.version(i) < end && bytes[0] < PAGE_BYTES;
             });
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
-                long gapEnd = bytes[0] < PAGE_BYTES ? Math.min(end, before.lostThrough()) : 0;
+                long gapEnd = bytes[0] < PAGE_BYTES ? Math.min(end, before.wholeAfter()) : 0;
                 return new ArchiveMessage.Orders(
                         from,
                         Math.max(through[0], gapEnd),
                         orders,
                         before.highestRemoved(),
                         before.removedDeadlineMicros(),
+                        before.wholeAfter(),
                         before.lostThrough());
             }
         }
@@ -289,8 +290,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         }
         write(
                 batch,
-                position.skippedThrough(page.after(), page.highestRemoved(), page.removedDeadlineMicros())
-                        .withLossThrough(Math.min(page.through(), page.lostThrough()))
+                position.skippedThrough(
+                                Math.min(page.through(), page.wholeAfter()),
+                                page.highestRemoved(),
+                                page.removedDeadlineMicros())
+                        .knowingOfLoss(Math.min(page.through(), page.lostThrough()))
                         .storedThrough(page.through()));
     }
 

@@ -189,6 +189,20 @@ abstract class OrderStoreContract {
     }
 
     @Test
+    void aCopyTakesTheOrdersBeforeAGapThatIsNotMarkedAsALoss() {
+        store.append(packed(range(1, 3)));
+        store.write(store.newBatch(), store.position().skippedThrough(version(6), 6, 0));
+        store.append(packed(range(7, 8)));
+        try (OrderStore copy = new OrderStore(tables(folder.resolve("copy")))) {
+            copy.accept(store.holdingsPage(Rows.HOLDINGS_START));
+            copy.accept(store.ordersPage(0, Long.MAX_VALUE));
+
+            assertThat(copy.after(0, 99)).hasSize(5).isEqualTo(store.after(0, 99));
+            assertThat(copy.position().wholeAfter()).isEqualTo(version(6));
+        }
+    }
+
+    @Test
     void aCopiedHoldingWhoseChangesCancelOutReplacesOneThatSawOnlyTheFirst() {
         List<Order> both = List.of(nth(3), order(4, 12, new OrderKey("T0", "C0", "sale"), Side.SELL, 3));
         store.append(packed(both));
