@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.virtual.Delay;
+import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Halt;
 import io.crossvenue.virtual.Step;
 import java.nio.file.Path;
@@ -319,6 +320,32 @@ class ShardArchiveTest {
             assertThat(holdings(node, 5)).isEqualTo(held);
         }
         assertThat(a.archive.lostThrough()).isEqualTo(version(gapEnd));
+    }
+
+    @Test
+    void soDoThoseBeforeAGapThatAnEarlierReleaseSkipped() {
+        int gapEnd = MANY + 10;
+        addToAAndB(range(1, MANY));
+        cluster.runFor(2);
+        for (Archives.Node node : List.of(a, b)) {
+            node.host.kill();
+            try (OrderStore store =
+                    new OrderStore(new DiskTables(node.machine.start().disk(), Archives.FOLDER))) {
+                store.accept(new ArchiveMessage.Orders(version(gapEnd), version(gapEnd), List.of(), 0, 0, 0));
+                store.sync();
+            }
+            node.restart();
+            node.restored(gapEnd);
+            node.run(archive -> archive.lossDeclared(version(gapEnd)));
+        }
+        cluster.runFor(2);
+
+        c.restartEmpty();
+        c.restored(gapEnd);
+        cluster.runFor(3);
+
+        assertThat(c.<List<Order>>read(orders -> orders.after(0, 10))).isEqualTo(range(1, 10));
+        assertThat(holdings(c, 5)).isEqualTo(holdings(a, 5));
     }
 
     private void addToAAndB(List<Order> orders) {

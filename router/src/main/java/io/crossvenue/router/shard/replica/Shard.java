@@ -183,6 +183,7 @@ public final class Shard implements StateMachine {
         }
         applied.ended().forEach(archive::add);
         archive.addedThrough(ledger.version());
+        archive.lossDeclared(ledger.history().archiveLostThrough());
         applied.finished().forEach(finished);
         check.applied(applied.atMicros());
         reads.resume();
@@ -204,6 +205,7 @@ public final class Shard implements StateMachine {
         archive.restored(ledger.evictedThrough());
         ledger.orders().packed().forEach(archive::add);
         archive.addedThrough(ledger.version());
+        archive.lossDeclared(ledger.history().archiveLostThrough());
         followDesk();
         reads.restored();
         loop.execute(() -> {
