@@ -8,7 +8,7 @@
 
 **Fix.** A copy begins at the oldest order that is kept, crosses the gap, and takes over where it ends. The holdings are copied first, since the source may have skipped older orders too.
 
-The first fix crossed only a gap that was marked as accepted, and 0.3.0 marked it on one router alone. A second tester found that. A copy now crosses any gap.
+The first fix crossed only a gap that was marked as accepted, and 0.3.0 marked it on one router alone. A second tester found that. A copy now crosses any gap. Marking those gaps from the ledger (`284941b8`) also worked, and was dropped as the larger of the two.
 
 **Cost.** None.
 

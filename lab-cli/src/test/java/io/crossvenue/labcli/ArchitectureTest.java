@@ -133,6 +133,7 @@ class ArchitectureTest {
                         in("core"),
                         "java.lang..",
                         "java.math",
+                        "java.nio.charset",
                         "java.util",
                         "java.util.function",
                         "java.util.stream",

@@ -30,9 +30,6 @@ public interface History {
 
     long lostThrough();
 
-    /** The version at which the last declared loss of finished orders ends, or 0. */
-    long archiveLostThrough();
-
     /** When a loss was last declared, or 0. */
     long lastLossMicros();
 

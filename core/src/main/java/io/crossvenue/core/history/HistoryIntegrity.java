@@ -121,11 +121,6 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public long archiveLostThrough() {
-        return archiveLostThrough;
-    }
-
-    @Override
     public long lastLossMicros() {
         return loss != null && mayBePull ? loss.atMicros() : lastLossMicros;
     }

@@ -23,9 +23,6 @@ public interface Archive {
     /** The ledger has added all its orders through this version. Any other that is stored up to there is not of its history. */
     void addedThrough(long version);
 
-    /** Where the last gap ends whose loss the ledger knows of, or 0. */
-    void lossDeclared(long through);
-
     /** False while the store may hold orders that the log does not. It then takes no reads. */
     boolean agreesWithLog();
 

@@ -85,24 +85,6 @@ record ArchivePosition(
                         UNKNOWN);
     }
 
-    /** Up to release 0.3.0, a store that followed a peer across an accepted gap took that for the work of retention. */
-    boolean hasUnmarkedGapTo(long version) {
-        return wholeAfter == version && lostThrough < version;
-    }
-
-    ArchivePosition withGapMarked(long version) {
-        return hasUnmarkedGapTo(version)
-                ? new ArchivePosition(
-                        through,
-                        wholeAfter,
-                        removedThrough,
-                        clockMillis,
-                        version,
-                        highestRemoved,
-                        removedDeadlineMicros)
-                : this;
-    }
-
     /** Removals whose deadlines are unknown are taken to reach up to the time at which that is first noticed. */
     ArchivePosition later(long millis, long wallMicros) {
         return new ArchivePosition(

@@ -303,11 +303,6 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         write(newBatch(), position.withLossThrough(through));
     }
 
-    /** The orders before that gap are then copied to peers too. */
-    void markGap(long through) {
-        write(newBatch(), position.withGapMarked(through));
-    }
-
     ArchiveMessage.Holdings holdingsPage(byte[] from) {
         return holdings.page(from);
     }

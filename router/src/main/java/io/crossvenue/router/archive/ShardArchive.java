@@ -68,7 +68,6 @@ public final class ShardArchive implements Archive {
 
     private int writes;
     private long syncs;
-    private boolean markingGap;
     private boolean gathering;
     private boolean syncPlanned;
 
@@ -143,17 +142,6 @@ public final class ShardArchive implements Archive {
         addedThrough = Math.max(addedThrough, version);
         if (!checked) {
             advance();
-        }
-    }
-
-    @Override
-    public void lossDeclared(long through) {
-        if (!markingGap && workers.position().hasUnmarkedGapTo(through)) {
-            markingGap = true;
-            write(store -> store.markGap(through), () -> {
-                markingGap = false;
-                announce();
-            });
         }
     }
 

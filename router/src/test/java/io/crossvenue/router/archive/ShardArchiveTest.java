@@ -331,12 +331,12 @@ class ShardArchiveTest {
             node.host.kill();
             try (OrderStore store =
                     new OrderStore(new DiskTables(node.machine.start().disk(), Archives.FOLDER))) {
-                store.accept(new ArchiveMessage.Orders(version(gapEnd), version(gapEnd), List.of(), 0, 0, 0));
+                store.accept(new ArchiveMessage.Orders(
+                        version(gapEnd), version(gapEnd), List.of(), 0, 0, version(gapEnd), 0));
                 store.sync();
             }
             node.restart();
             node.restored(gapEnd);
-            node.run(archive -> archive.lossDeclared(version(gapEnd)));
         }
         cluster.runFor(2);
 

@@ -16,7 +16,6 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.clock.MajorityClock;
-import io.crossvenue.router.shard.desk.Absence;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;

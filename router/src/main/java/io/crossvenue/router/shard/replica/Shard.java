@@ -34,9 +34,9 @@ import io.crossvenue.router.call.VenueContact;
 import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.feeds.ShardFeeds;
-import io.crossvenue.router.shard.desk.Absence;
 import io.crossvenue.router.shard.desk.DeskSource;
 import io.crossvenue.router.shard.history.ArchiveCheck;
+import io.crossvenue.router.shard.leader.Absence;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;
@@ -183,7 +183,6 @@ public final class Shard implements StateMachine {
         }
         applied.ended().forEach(archive::add);
         archive.addedThrough(ledger.version());
-        archive.lossDeclared(ledger.history().archiveLostThrough());
         applied.finished().forEach(finished);
         check.applied(applied.atMicros());
         reads.resume();
@@ -205,7 +204,6 @@ public final class Shard implements StateMachine {
         archive.restored(ledger.evictedThrough());
         ledger.orders().packed().forEach(archive::add);
         archive.addedThrough(ledger.version());
-        archive.lossDeclared(ledger.history().archiveLostThrough());
         followDesk();
         reads.restored();
         loop.execute(() -> {

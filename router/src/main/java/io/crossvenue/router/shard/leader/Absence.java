@@ -1,9 +1,8 @@
-package io.crossvenue.router.shard.desk;
+package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
