@@ -18,3 +18,5 @@ They also killed routers during moves, but at random times and for under a secon
 And the audit takes a trader who is cut off for longer than the retention for a broken promise.
 
 **Still not drawn.** A vouch that is false, or `--accept-loss`. A held-up kill, placement or edit of the desk. Anything in the HTTP and FIX ports.
+
+**Seeds.** 8400001 to 8400600 passed at d0b07cc2. So did 620 others in a copy that drew these four to seven times as often. None found a bug.
