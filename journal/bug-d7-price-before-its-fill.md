@@ -18,3 +18,6 @@ The first version of that judged by today's limit, and two of 100 simulator seed
 **Cost.** Such an order ends one query later. If its venue never answers, it pauses like any order with an unanswered child.
 
 **Test.** `ReportOrderTest`, and `CorrectionsTest.reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult`.
+
+**Reconciled.** Six random fault runs of the promise check, with corrections and lost reports, ended with `admin reconcile`. Three had no `none` venue, and exited 0 (`storm` 9411, `venues` 9412, `crashes` 9413).
+Three had one, and exited 1 (9401 to 9403). Every difference there was on a child of that venue that the check's operator had settled by hand.
