@@ -13,6 +13,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One NewOrderSingle, until its outcome is known. A trader takes "rejected" to mean that its ClOrdID is dead, so that
@@ -20,12 +21,19 @@ import java.util.concurrent.CompletableFuture;
  * refusals reject the message alone.
  */
 final class OrderEntry {
+    /** A flood can leave thousands of orders pending on each session, and their repeats must not keep it going. */
+    private static final long FLOOD_RETRY_MAX_NS = 8 * ClusterRequests.RETRY_NS;
+
     private final SessionContext sessionContext;
     private final ApplicationRequest.NewOrder request;
     private final Origin origin;
     private final OrderKey key;
     private final FixOrigin message;
     private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    private long floodRetryNs = ClusterRequests.RETRY_NS;
+    /** Set while the next attempt is waiting for its time. */
+    private @Nullable CompletableFuture<Boolean> retryDue;
+
     private boolean inDoubt;
     private boolean toldPending;
     private boolean givenUp;
@@ -54,6 +62,10 @@ final class OrderEntry {
     /** A cancel is waiting, so no new attempt is made. The result completes once the outcome is known. */
     CompletableFuture<?> giveUp() {
         givenUp = true;
+        CompletableFuture<Boolean> due = retryDue;
+        if (due != null) {
+            sessionContext.calls().retry(() -> due.complete(true));
+        }
         return answered;
     }
 
@@ -115,7 +127,7 @@ final class OrderEntry {
             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
                 rejectMessage(Answers.NOT_ACCEPTED, refusal);
             } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
-                keepTrying(terms);
+                keepTrying(terms, waitAfter(refusal));
             } else if (ClusterRequests.passing(refusal)) {
                 rejectMessage.run();
             } else if (inDoubt) {
@@ -153,7 +165,20 @@ final class OrderEntry {
         }
     }
 
+    private long waitAfter(Refusal refusal) {
+        if (refusal.kind() != Refusal.Kind.FLOODED || givenUp) {
+            return ClusterRequests.RETRY_NS;
+        }
+        floodRetryNs = Math.min(2 * floodRetryNs, FLOOD_RETRY_MAX_NS);
+        return floodRetryNs;
+    }
+
     private void keepTrying(Terms terms) {
+        keepTrying(terms, ClusterRequests.RETRY_NS);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void keepTrying(Terms terms, long waitNs) {
         if (!toldPending) {
             sessionContext.host().count(FixEvent.OUTCOME_UNKNOWN);
             ReportedOrders told = sessionContext.reportedOrders();
@@ -164,7 +189,14 @@ final class OrderEntry {
         }
         toldPending = true;
         inDoubt = true;
-        sessionContext.calls().retry(() -> attempt(terms));
+        SessionTasks tasks = sessionContext.calls().tasks();
+        CompletableFuture<Boolean> due = new CompletableFuture<>();
+        retryDue = due;
+        due.thenRun(() -> tasks.run(() -> {
+            retryDue = null;
+            attempt(terms);
+        }));
+        tasks.later(waitNs, () -> due.complete(true));
     }
 
     private CompletableFuture<Order> named() {

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
+import static io.crossvenue.core.Refusal.Kind.FLOODED;
 import static io.crossvenue.core.Refusal.Kind.OUTCOME_UNKNOWN;
 import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -232,6 +233,35 @@ class OrderEntryTest {
         bench.pass(2);
 
         assertThat(alice.heard(150)).containsExactly("150=A", "150=0");
+    }
+
+    @Test
+    void aPendingOrderIsSeldomRepeatedInAFloodAndEntersSoonAfterIt() {
+        bench.failNext(100, FLOODED, false);
+        alice.send("D", "97=Y|11=a|" + BUY_100);
+        bench.pass(20);
+        assertThat(100 - cluster.failures.size()).as("attempts").isBetween(10, 13);
+
+        cluster.failures.clear();
+        bench.pass(2);
+
+        assertThat(alice.heard(150)).containsExactly("150=A", "150=0");
+    }
+
+    @Test
+    void theCancelOfAnOrderThatIsPendingInAFloodDoesNotWaitForItsNextRepeat() {
+        bench.failNext(4, FLOODED, false);
+        alice.send("D", "97=Y|11=a|" + BUY_100);
+        bench.pass(4);
+        assertThat(cluster.failures).isEmpty();
+
+        alice.send("F", "11=x|41=a|55=RAIN|54=1");
+        bench.pass(1);
+        assertThat(alice.heard(35, 11, 39)).containsExactly("35=8 11=a 39=A", "35=8 11=a 39=8", "35=9 11=x 39=8");
+
+        bench.pass(5);
+        assertThat(alice.heard(35)).isEmpty();
+        assertThat(cluster.all()).isEmpty();
     }
 
     @Test
