@@ -138,7 +138,9 @@ public final class HistoryIntegrity implements History {
 
     @Override
     public long unnamedThroughMicros() {
-        return restart.unchecked().isEmpty() ? Math.min(lastLossMicros(), unnamedMicros) : lastLossMicros();
+        // A venue that has not listed may be the only witness of a loss.
+        long lossMicros = Math.max(lastLossMicros(), restart.atMicros());
+        return restart.unchecked().isEmpty() ? Math.min(lossMicros, unnamedMicros) : lossMicros;
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -142,20 +143,23 @@ class VenueAwayAtStartTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void afterALossNoOrderThatAWaivedVenueMayHoldIsDenied(boolean away) {
+    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+    void noOrderThatAWaivedVenueMayHoldIsDenied(boolean away, boolean lossIsSeen) {
         backUp();
         Terms timed = Routers.buy(7).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 30_000_000));
         routers.ask(front -> front.submit(Routers.key("forgotten"), timed));
-        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        routers.await(() -> order(Routers.key("forgotten")).isFinal());
+        if (lossIsSeen) {
+            rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        }
         if (away) {
             routers.play(new VenueEvent.Cut(600.0));
         }
         adapter.cannotList = !away;
         start(Storage::restore);
         routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.await(() -> !health().lostHistory().isEmpty());
         routers.runFor(40_000);
+        assertThat(health().lostHistory().isEmpty()).isNotEqualTo(lossIsSeen);
 
         assertThat(routers.refusal(routers.nodes.get(0).send(front -> front.submit(Routers.key("forgotten"), timed))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
