@@ -23,7 +23,7 @@ The wait after a large loss is longer, since lists used to end after 10,000 forg
 **What stays, and why.** Nothing outside the lost log knows the key of an order at a venue that cannot list, or of one from an earlier release. Those, and the oldest past the bound, can trade again.
 They never get 410: the ledger notes that some order may be unnamed, and late submits then get 504 for half of `retentionDays`, which is as far ahead as an `enterBy` can be.
 
-**Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.afterALossNoOrderThatAWaivedVenueMayHoldIsDenied`. `anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain` there is expected to fail.
+**Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain` there is expected to fail.
 
 On real processes, the check's restore plan with seed 2 then broke no promise in 5,385 orders. One forgotten order was entered again, and the two filled no more than its size together.
 An earlier run on cores that three clusters shared stopped at its readiness check, during an election.

@@ -8,6 +8,8 @@
 
 **Fix.** A taker passes such a child if the book shows nothing at its price, and the venue keeps the desk's orders from trading with each other.
 
+The first fix still asked for the time of a cancel, so it left out orders with `workForMs: 0`. A second tester found that.
+
 **Cost.** If the child arrives just then, the venue cancels one of the two. On a venue with no such rule, or while another firm shows that very price, the size stays hidden.
 
 **Test.** `OwnOrdersTest.aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere`.

@@ -204,25 +204,24 @@ final class Liquidity {
         return ready(book)
                 || (expected(book)
                         && gateway(book).worthWaiting(waitNs)
-                        && (gateway(book).sureToHaveRoom() || waitNs > fallbackNs(book, terms))
+                        && (gateway(book).sureToHaveRoom() || othersCanWait(book, terms, waitNs))
                         && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
     }
 
-    /**
-     * How long the other venues need to serve all the orders that wait, should this book never become usable. Half of the
-     * time that an order keeps for its last rounds counts towards the trip.
-     */
-    private long fallbackNs(Book awaited, Terms terms) {
-        long longestNs = 0;
-        for (Book book : books(awaited.contract(), terms)) {
-            if (!book.equals(awaited)
-                    && showsWithinLimit(book, terms)
-                    && (ready(book) || (expected(book) && gateway(book).outOfMessages()))) {
-                long tripNs = gateway(book).timing().usualRoundTripNs() - OrderWork.lastRoundsNs(terms) / 2;
-                longestNs = Math.max(longestNs, gateway(book).sendingNs(queues.waiting) + Math.max(0, tripNs));
-            }
-        }
-        return longestNs;
+    /** Whether, after this wait, each other venue that has an offer for the order could still serve all the orders that wait. */
+    private boolean othersCanWait(Book awaited, Terms terms, long waitNs) {
+        Predicate<Book> pressed = book -> !book.equals(awaited)
+                && (ready(book) || (expected(book) && gateway(book).outOfMessages()))
+                && servingNs(book, terms) >= waitNs;
+        return waitNs > 0
+                && offers(awaited.contract(), terms, terms.size(), pressed, null)
+                        .isEmpty();
+    }
+
+    /** Half of the time that an order keeps for its last rounds counts towards the trip. */
+    private long servingNs(Book book, Terms terms) {
+        long tripNs = gateway(book).timing().usualRoundTripNs() - OrderWork.lastRoundsNs(terms) / 2;
+        return gateway(book).sendingNs(queues.waiting) + Math.max(0, tripNs);
     }
 
     /** A turn after every one so far. */
@@ -256,7 +255,7 @@ final class Liquidity {
         Side taker = terms.yesSide();
         List<Offer> offers = new ArrayList<>(0);
         for (Book book : books(order)) {
-            Offer offer = justBroke(book) && !terms.options().postOnly() && waitNs > fallbackNs(book, terms)
+            Offer offer = justBroke(book) && !terms.options().postOnly() && othersCanWait(book, terms, waitNs)
                     ? Offer.of(
                             book,
                             book.staleSide(taker.opposite()),

@@ -312,7 +312,10 @@ final class SteppingAside {
         Book book = offer.book();
         List<OwnLevel> levels = inTheWay(offer, terms);
         int count = count(levels);
-        if (count > 0 && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
+        boolean needsCancels = levels.stream()
+                .flatMap(level -> level.children().stream())
+                .anyMatch(child -> !neverArrived(book, child));
+        if (needsCancels && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
             return -1;
         }
         long micros = 0;

@@ -91,8 +91,22 @@ class OwnOrdersTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, 5500", "1, 6200"})
-    void aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere(int shown, int price) {
+    @CsvSource({"0, 5000, 5500", "0, 0, 5500", "1, 5000, 6200"})
+    void aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere(int shown, int workForMillis, int price) {
+        assertThat(pricesTakenBesideALostChild(shown, workForMillis)).containsExactly(price);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A book does not say whose size it shows, so the lost child may be part of it",
+            withExceptions = MultipleFailuresError.class)
+    void aLostChildHidesNoSizeThatAnotherFirmShowsAtItsPrice() {
+        List<Integer> prices = pricesTakenBesideALostChild(500, 5_000);
+
+        assertSoftly(promise -> promise.assertThat(prices).containsExactly(5_500));
+    }
+
+    private List<Integer> pricesTakenBesideALostChild(int shown, int workForMillis) {
         shard = new TestShard(Finality.NONE);
         shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
         for (int look = 0; look < 50; look++) {
@@ -104,11 +118,11 @@ class OwnOrdersTest {
         shard.b.asks(6_200, 1_000);
         shard.a.feedCatchesUp();
 
-        long buy = shard.submit(terms(BUY, 1_000, 7_500, IOC));
-
-        assertThat(shard.order(buy).children())
-                .extracting(child -> child.intent().price())
-                .containsExactly(price);
+        Terms terms = terms(BUY, 1_000, 7_500, IOC);
+        long buy = shard.submit(terms.with(terms.options().withWorkForMillis(workForMillis)));
+        return shard.order(buy).children().stream()
+                .map(child -> child.intent().price())
+                .toList();
     }
 
     /** Planning runs on the shard's thread. Each split copies the levels that it takes, so allocation counts the work. */

@@ -7,6 +7,9 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.OrderOptions;
@@ -18,6 +21,7 @@ import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
 import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -124,6 +128,21 @@ class SickVenueTest {
         }
 
         assertThat(shard.b.orders).hasSize(150);
+    }
+
+    @Test
+    void noWaitIsGivenUpForAVenueWhoseFeePutsItPastTheLimit() {
+        FeeSchedule fiveCents = new FeeSchedule(new FeeRates(0, 0, 50_000), FeeRates.FREE, 10, Rounding.UP);
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("B", Finality.ORDERED, 100, 50, 0, fiveCents))));
+        shard.a.feedCatchesUp();
+        shard.market.feed("A").broke();
+        List<Long> orders = Stream.generate(() -> shard.submit(TestOrders.terms(Side.BUY, 1, 5_200, TimeInForce.IOC)))
+                .limit(190)
+                .toList();
+
+        shard.waitMillis(1_000);
+
+        assertThat(orders).noneMatch(order -> shard.order(order).isFinal());
     }
 
     @Test
