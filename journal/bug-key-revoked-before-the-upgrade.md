@@ -6,8 +6,13 @@
 
 **Cause.** 0.3.0 kept no list of revoked keys, its history drops the rows of a large upload, and revoking all keys names none.
 
-**Fix.** The upgrade marks each trader who lost all keys after such an upload, and a sheet can give them no key but one that they hold. `issue-key` still works. A second tester then brought the key back under another name. So shard 0's leader also revokes each key in `first-desk` that nobody holds.
+**Fix.** The upgrade marks a desk on which anyone lost all keys after such an upload. There a sheet can hold only keys that are valid now, and `issue-key` gives new ones.
+Shard 0's leader also revokes each key in `first-desk` that nobody holds, which covers those of `init` that a sheet replaced.
 
-**Cost.** Those traders' keys cannot be changed by a sheet. A key that came in a later large sheet is in no stored data once it is gone. It can return under another name, or if a sheet replaced it, so the changelog says to destroy old sheets.
+**What failed.** Marking only the traders concerned: a second tester brought the key back under another name. Then relying on `first-desk` for that: a third tester replaced the leader's disk.
 
-**Test.** `DeskCsvEditTest.aTraderWhoseKeysAnEarlierReleaseForgotGetsNoOtherKeyFromASheet` , `DeskHistoryTest` and `ForgottenKeysTest`.
+**Cost.** On a marked desk no sheet can give a key.
+
+**What stays.** A key that came in one large sheet and was replaced by another is in no stored data. Marking every desk with two uploads would stop it, and take keys in sheets from nearly every upgraded desk.
+
+**Tests.** `DeskCsvEditTest.aKeyThatAnEarlierReleaseRevokedAndForgotComesBackUnderNoName`, `DeskHistoryTest` and `ForgottenKeysTest`.

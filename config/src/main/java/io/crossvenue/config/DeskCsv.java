@@ -133,7 +133,7 @@ public final class DeskCsv {
                 "this key has been revoked, and can never be used again; empty the cell to keep the keys that "
                         + given.name() + " has");
         Refusal.require(
-                given.keyHashes().stream().noneMatch(hash -> desk.mayHaveRevoked(given.name(), hash)),
+                given.keyHashes().stream().noneMatch(desk::mayHaveRevoked),
                 "this may be a key that was revoked before the upgrade to 0.4.0; empty the cell, and give any new key with: crossvenue admin issue-key "
                         + given.name());
         Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());

@@ -92,7 +92,7 @@ class DeskCsvEditTest {
     }
 
     @Test
-    void aTraderWhoseKeysAnEarlierReleaseForgotGetsNoOtherKeyFromASheet() {
+    void aKeyThatAnEarlierReleaseRevokedAndForgotComesBackUnderNoName() {
         Desk stored = desk;
         for (DeskChange change : List.of(
                 new DeskChange.PutTraders(IntStream.range(0, 600)
@@ -105,8 +105,8 @@ class DeskCsvEditTest {
                 .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
                 .toList()));
 
-        assertThatThrownBy(
-                        () -> DeskCsv.traders(("name,key\nT2," + KEY + "2\nT1," + KEY + 1).getBytes(UTF_8), upgraded))
+        assertThatThrownBy(() ->
+                        DeskCsv.traders(("name,key\nT2," + KEY + "2\nrenamed," + KEY + 1).getBytes(UTF_8), upgraded))
                 .hasMessageContainingAll("line 3", "revoked before the upgrade");
     }
 

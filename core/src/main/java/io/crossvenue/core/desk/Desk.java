@@ -24,8 +24,11 @@ public final class Desk {
     /** Of contracts, and of traders. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
-    /** With a trader's name, it stands among the revoked keys for those of theirs that an earlier release forgot. Alone, it stands for anyone's. */
-    private static final String UNNAMED_KEYS_OF = "?";
+    /** Among the revoked keys, it marks a desk of which an earlier release forgot the keys of a large upload. */
+    private static final String UPLOAD_FORGOTTEN = "?";
+
+    /** And this, one where some of those may then have been revoked. */
+    private static final String REVOCATION_FORGOTTEN = "??";
 
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
@@ -67,7 +70,12 @@ public final class Desk {
                             DeskChanges.keysGiven(change),
                             DeskChanges.each(change, DeskChange.RevokeKey.class).map(DeskChange.RevokeKey::keyHash)))
                     .filter(hash -> !hash.isEmpty()));
-            desk.revoke(desk.history.revokedUnnamed().map(trader -> UNNAMED_KEYS_OF + trader));
+            desk.revoke(desk.history
+                    .fromFirstForgottenUpload()
+                    .map(part -> part instanceof DeskChange.RevokeKey revoke
+                                    && revoke.keyHash().isEmpty()
+                            ? REVOCATION_FORGOTTEN
+                            : UPLOAD_FORGOTTEN));
         }
         return desk;
     }
@@ -290,14 +298,14 @@ public final class Desk {
         return revokedKeys.contains(keyHash) && !tradersByKeyHash.containsKey(keyHash);
     }
 
-    /** Whether this may be one of the trader's keys that an earlier release revoked and then forgot. */
-    public boolean mayHaveRevoked(String trader, String keyHash) {
-        return revokedKeys.contains(UNNAMED_KEYS_OF + trader) && !tradersByKeyHash.containsKey(keyHash);
+    /** Whether this may be a key that an earlier release revoked and then forgot. */
+    public boolean mayHaveRevoked(String keyHash) {
+        return revokedKeys.contains(REVOCATION_FORGOTTEN) && !tradersByKeyHash.containsKey(keyHash);
     }
 
     /** Whether an earlier release may have revoked keys that it then forgot. */
     public boolean mayLackRevokedKeys() {
-        return revokedKeys.contains(UNNAMED_KEYS_OF);
+        return revokedKeys.contains(UPLOAD_FORGOTTEN);
     }
 
     public List<Kill> kills() {

@@ -42,17 +42,12 @@ public final class DeskHistory {
         this.repaired = repaired;
     }
 
-    /** The traders who lost all their keys after an upload whose rows are no longer kept, and an empty name if there was one. */
-    Stream<String> revokedUnnamed() {
+    /** The parts of every change from the first upload of traders whose rows are no longer kept. */
+    Stream<DeskChange> fromFirstForgottenUpload() {
         return lines.stream()
                 .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.class))
                 .dropWhile(part -> !(part instanceof DeskChange.Abridged rows
-                        && rows.what().equals(DeskChange.Abridged.TRADERS)))
-                .map(part -> part instanceof DeskChange.RevokeKey revoke
-                                && revoke.keyHash().isEmpty()
-                        ? revoke.trader()
-                        : "")
-                .distinct();
+                        && rows.what().equals(DeskChange.Abridged.TRADERS)));
     }
 
     static DeskHistory of(List<Line> lines) {

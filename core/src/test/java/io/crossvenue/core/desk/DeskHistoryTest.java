@@ -5,12 +5,15 @@ import static io.crossvenue.core.desk.Desks.after;
 import static io.crossvenue.core.desk.Desks.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class DeskHistoryTest {
     private static final DeskChange ON = new DeskChange.SetKill(Kill.DESK, true);
@@ -39,25 +42,43 @@ class DeskHistoryTest {
     }
 
     @Test
-    void aTraderWhoseRevokedKeysAnEarlierReleaseForgotIsMarkedForGood() {
-        Desk uploaded = Desks.after(
-                Desks.FIRST,
-                new DeskChange.PutTraders(IntStream.range(0, 600)
-                        .mapToObj(n -> new Trader("T" + n, false, List.of("key-" + n), Limits.UNSET))
-                        .toList()));
+    void aDeskWhoseRevokedKeysAnEarlierReleaseForgotIsMarkedForGood() {
+        Desk uploaded = Desks.after(Desks.FIRST, largeUpload("key-"));
         Desk desk = Desks.after(
                 Desks.after(uploaded, new DeskChange.RevokeKey("T1", "")), new DeskChange.AddKey("T1", "new"));
-        Desk upgraded = Desk.of(new DeskChange.Together(DeskChanges.each(desk.whole(), DeskChange.class)
-                .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
-                .toList()));
+        Desk upgraded = asAnEarlierReleaseStored(desk);
 
         for (Desk later : List.of(upgraded, Desk.of(upgraded.whole()))) {
             assertThat(later.mayLackRevokedKeys()).isTrue();
-            assertThat(later.mayHaveRevoked("T1", "key-1")).isTrue();
-            assertThat(later.mayHaveRevoked("T1", "new")).isFalse();
-            assertThat(later.mayHaveRevoked("T2", "other")).isFalse();
+            assertThat(later.mayHaveRevoked("key-1")).isTrue();
+            assertThat(later.mayHaveRevoked("new")).isFalse();
+            assertThat(later.mayHaveRevoked("key-2")).isFalse();
         }
-        assertThat(Desk.of(desk.whole()).mayHaveRevoked("T1", "other")).isFalse();
+        assertThat(Desk.of(desk.whole()).mayHaveRevoked("other")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An earlier release stored nothing of a large upload's keys once they were replaced",
+            withExceptions = MultipleFailuresError.class)
+    void soIsAKeyThatASheetReplacedUnderAnEarlierRelease() {
+        Desk upgraded = asAnEarlierReleaseStored(
+                Desks.after(Desks.after(Desks.FIRST, largeUpload("old-")), largeUpload("new-")));
+
+        assertSoftly(promise -> promise.assertThat(upgraded.revoked("old-1") || upgraded.mayHaveRevoked("old-1"))
+                .isTrue());
+    }
+
+    private static DeskChange largeUpload(String keyPrefix) {
+        return new DeskChange.PutTraders(IntStream.range(0, 600)
+                .mapToObj(n -> new Trader("T" + n, false, List.of(keyPrefix + n), Limits.UNSET))
+                .toList());
+    }
+
+    private static Desk asAnEarlierReleaseStored(Desk desk) {
+        return Desk.of(new DeskChange.Together(DeskChanges.each(desk.whole(), DeskChange.class)
+                .filter(part -> !(part instanceof DeskChange.PutRevokedKeys))
+                .toList()));
     }
 
     @Test
