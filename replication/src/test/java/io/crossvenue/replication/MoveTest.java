@@ -322,6 +322,24 @@ class MoveTest {
         assertThat(grown.status(3).ready()).isTrue();
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A placement does not say which history it descends from",
+            withExceptions = MultipleFailuresError.class)
+    void addedRoutersThatMissedARestoreDoNotTakeTheShardFromIt() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        IntStream.range(3, 6).forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        IntStream.range(3, 6).forEach(grown::start);
+        grown.warm();
+
+        assertSoftly(promise -> promise.assertThat(
+                        grown.run(0).replication.peers().placement().get().replicasOf(0))
+                .isEqualTo(FOUNDERS));
+    }
+
     private static Cluster grownAwayFromRestoredRouters() {
         Cluster grown = Cluster.running(3).warm();
         List<Integer> first = FOUNDERS;
