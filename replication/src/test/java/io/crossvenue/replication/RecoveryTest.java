@@ -3,6 +3,9 @@ package io.crossvenue.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.log.LogFolder;
+import io.crossvenue.replication.log.LogFormat;
+import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.virtual.Storage;
 import java.nio.ByteBuffer;
@@ -12,6 +15,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -155,8 +159,19 @@ class RecoveryTest {
         cluster.start(forgetful);
 
         cluster.awaitReady();
-        cluster.commit(1);
         assertThat(cluster.world.countsByEvent()).containsKey(ReplicationEvent.LOG_DAMAGED);
+        cluster.commit(3).world.runFor(Duration.ofSeconds(1));
+
+        assertThat(Stream.of(leader, stale)
+                        .map(router -> new LogFolder(
+                                        cluster.host(router).disk(),
+                                        Cluster.DATA,
+                                        0,
+                                        new LogFormat(Cluster.IDENTITY, 0, 3))
+                                .load(() -> {})
+                                .condition()))
+                .as("the folder that was copied is whole again")
+                .contains(StoredLog.Condition.INTACT);
     }
 
     @Test

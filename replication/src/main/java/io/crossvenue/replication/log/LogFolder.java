@@ -3,6 +3,7 @@ package io.crossvenue.replication.log;
 import io.crossvenue.platform.Disk;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -31,6 +32,10 @@ public final class LogFolder {
     private volatile Position snapshot = Position.START;
     private volatile long snapshotBytes;
     private volatile boolean damaged;
+
+    /** A segment up to this one is damaged, so nothing after the damage can be read until they have all gone. */
+    private volatile long damagedThrough;
+
     private volatile boolean spareReady;
 
     public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
@@ -73,14 +78,23 @@ public final class LogFolder {
     public ReplicaCopy copy(boolean withLog) {
         StoredLog stored = withLog ? read(() -> {}) : null;
         ReplicaCopy copy = stored != null ? stored.copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
-        damaged = !copy.snapshot().position().equals(snapshot)
-                || (stored != null && stored.condition() == StoredLog.Condition.DAMAGED);
+        boolean snapshotDamaged = !copy.snapshot().position().equals(snapshot);
+        boolean logDamaged = !snapshotDamaged && stored != null && stored.condition() == StoredLog.Condition.DAMAGED;
+        damaged = snapshotDamaged || logDamaged;
+        if (logDamaged) {
+            damagedThrough = Collections.max(segments());
+        }
         return copy;
     }
 
-    /** Whether the last {@link #copy} could not read the snapshot or the log, and no snapshot has been saved since. Any thread may ask. */
-    public boolean isDamaged() {
-        return damaged;
+    /** Whether a snapshot at this index would mend damage that {@link #copy} has found. Any thread may ask. */
+    public boolean needsSnapshotAt(long index) {
+        Map.Entry<Long, Long> sound = damagedThrough == 0 ? null : bases.higherEntry(damagedThrough);
+        return damaged || (sound != null && snapshot.index() < sound.getValue() && sound.getValue() <= index);
+    }
+
+    boolean mayBeDamaged(long segment) {
+        return segment <= damagedThrough;
     }
 
     /**
@@ -91,6 +105,7 @@ public final class LogFolder {
      */
     public long install(ReplicaCopy copy, long serialBefore) {
         spareReady = false;
+        damagedThrough = 0;
         disk.delete(path.resolve(SPARE));
         save(copy.snapshot());
         long serial = 1 + segments().stream().reduce(serialBefore, Math::max);

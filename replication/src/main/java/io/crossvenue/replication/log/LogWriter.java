@@ -100,7 +100,9 @@ final class LogWriter implements AutoCloseable {
 
     /** If no spare is ready the segment grows, which costs a slower sync and nothing else. */
     private Disk.File fileWithRoomFor(int bytes) {
-        if (offset > 0 && offset + bytes > segmentBytes && folder.promoteSpare(serial + 1)) {
+        if (offset > 0
+                && (offset + bytes > segmentBytes || folder.mayBeDamaged(segment))
+                && folder.promoteSpare(serial + 1)) {
             close();
             segment = serial + 1;
             offset = 0;

@@ -63,7 +63,7 @@ final class Snapshots {
 
     /** Otherwise a peer that needs a copy would wait until the log had grown enough for the next. */
     void replaceIfDamaged(Position applied, Supplier<Supplier<byte[]>> capture) {
-        if (folder.isDamaged() && !saving && !fetching && !stopped) {
+        if (folder.needsSnapshotAt(applied.index()) && !saving && !fetching && !stopped) {
             LOG.error(
                     "Shard {}: its snapshot or log file is damaged, so it is writing a new snapshot. Check the disk",
                     group.shard());
