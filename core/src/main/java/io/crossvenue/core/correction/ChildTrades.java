@@ -7,6 +7,7 @@ import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** One child's fills and corrections in a draft, and the ways to add a correction to them. */
 record ChildTrades(TradeDraft draft, Child child) {
@@ -36,6 +37,16 @@ record ChildTrades(TradeDraft draft, Child child) {
         List<Fill> net = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
         net.removeIf(trade -> !trade.childId().equals(child.id()));
         return net;
+    }
+
+    /** What stands of one fill, if anything. An order may have too many to net them all for each correction. */
+    List<Fill> net(String execId) {
+        return Correction.net(
+                Stream.ofNullable(draft.fill(child.id(), execId)).toList(),
+                draft.corrections.stream()
+                        .filter(each -> each.trade().execId().equals(execId)
+                                && each.childId().equals(child.id()))
+                        .toList());
     }
 
     List<Fill> corrections(Kind kind) {

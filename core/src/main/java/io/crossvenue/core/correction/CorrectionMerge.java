@@ -49,10 +49,7 @@ public final class CorrectionMerge {
         if (word.bust() ? left <= 0 : trades.draft().correction(trades.child().id(), word.id()) != null) {
             return;
         }
-        for (Fill trade : trades.net()) {
-            if (!trade.execId().equals(execution.execId())) {
-                continue;
-            }
+        for (Fill trade : trades.net(execution.execId())) {
             if (word.bust()) {
                 Fill taken = ChildTrades.part(trade, Math.min(left, trade.size()));
                 trades.add(Kind.BUST, word.id(), taken, word.venueAtMicros());

@@ -19,6 +19,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.venue.VenueOrder;
@@ -133,6 +134,28 @@ class LongLifeTest {
 
         assertThat(shard.order(bid).filled()).isEqualTo(11_000);
         assertThat(shard.order(bid).stop()).isNull();
+    }
+
+    @Test
+    void aBustCostsNoMoreOnAnOrderWithVeryManyFills() {
+        assertThat(bytesToBust100Of(20_000)).isLessThan(10 * bytesToBust100Of(200));
+    }
+
+    private long bytesToBust100Of(int fills) {
+        long bid = shard.submit(on("A", terms(BUY, 30_000, 5_200, GTC)));
+        List<Execution> all = IntStream.range(0, fills)
+                .mapToObj(n -> ScriptedVenue.fill("x" + n, 1))
+                .toList();
+        shard.a.reports(WORKING, fills, all.toArray(Execution[]::new));
+        Execution[] busts = all.stream()
+                .limit(100)
+                .map(fill -> ScriptedVenue.restated(fill, new Restatement("bust " + fill.execId(), true, 0)))
+                .toArray(Execution[]::new);
+
+        long bytes = Work.bytes(() -> shard.a.reports(WORKING, fills, busts));
+
+        assertThat(shard.order(bid).netFilled()).isEqualTo(fills - 100);
+        return bytes;
     }
 
     @Test

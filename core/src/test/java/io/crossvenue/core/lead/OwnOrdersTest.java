@@ -15,7 +15,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -35,7 +34,6 @@ import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -137,12 +135,11 @@ class OwnOrdersTest {
         shard.a.reports(WORKING, 0);
         IntStream.range(0, levels).forEach(level -> shard.a.asks(1_001 + level, 3));
         shard.a.feedCatchesUp();
-        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-        long before = threads.getCurrentThreadAllocatedBytes();
-        Quote quote = shard.leader.quote("C", terms(BUY, 3L * levels, 9_900, IOC));
-        long bytes = threads.getCurrentThreadAllocatedBytes() - before;
-        assertThat(quote.legs()).extracting(Quote.Leg::size).containsExactly(3L * levels);
-        return bytes;
+        return Work.bytes(() -> assertThat(shard.leader
+                        .quote("C", terms(BUY, 3L * levels, 9_900, IOC))
+                        .legs())
+                .extracting(Quote.Leg::size)
+                .containsExactly(3L * levels));
     }
 
     @Test
