@@ -15,4 +15,4 @@ The leader sees only what the fronts let through, so a flooder's rare order can 
 
 **Tests.** `OrderQueueTest.aQuietTraderIsNotShedBesideHundredsOfFlooders` and `ThrottleTest.aQuietTraderGetsThroughBesideAnyNumberOfFlooders`. Both failed before, at 600 flooders.
 
-In the promise check's plan `flood`, seed 1, on 9 cores, the 21 bystanders who tried at most 31 times were refused once in 327 tries. On 5 cores the shard took only 7 orders from a typical flooder, and the eight who tried at most 20 times were refused 11 times in 111.
+In the promise check's plan `flood`, seed 1, on 9 cores, the 21 bystanders who tried at most 31 times were refused once in 317 tries. On 5 cores the shard took only 7 orders from a typical flooder, and the eight who tried at most 20 times were refused 11 times in 111.
