@@ -21,8 +21,7 @@ class HungDiskTest {
         assertThat(cluster.status(hung).ready()).isFalse();
         assertThat(cluster.status(hung).waitingFor()).startsWith("the disk");
         cluster.machine(hung).disk().setSyncDelay(Delay.micros(100, 100));
-        // The write that is under way has its delays already, and the first in a segment syncs twice.
-        cluster.world.runFor(Duration.ofMinutes(2));
+        cluster.world.runFor(Duration.ofSeconds(60));
         cluster.commit(10).awaitReady();
     }
 

@@ -287,6 +287,7 @@ class MoveTest {
         assertThat(grown.world.runUntil(() -> grown.leaders(0).size() > 1, Duration.ofSeconds(10)))
                 .as("a second leader")
                 .isFalse();
+        assertThat(grown.leaders(0)).hasSize(1);
         IntStream.range(0, 6).forEach(router -> grown.machine(router).powerOff());
         FOUNDERS.forEach(grown::start);
         assertThat(grown.commitsAnything()).as("alone, after a power cut").isFalse();

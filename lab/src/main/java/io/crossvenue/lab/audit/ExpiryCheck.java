@@ -4,11 +4,12 @@ import io.crossvenue.lab.audit.Line.Kind;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Checks that nothing fills after its order's expiry, or after the time that its trader gave it to work. Where the venue
- * could have been told to stop the fill, only slow clocks excuse it. Anywhere else, all the time from the end to the fill
- * must be explained: the child or its cancel was on its way, or the venue or the shard was down.
+ * could have been told to stop the fill, only a majority of slow clocks excuses it. And all the time from the end to the
+ * fill must be explained: the child or its cancel was on its way, or the venue or the shard was down.
  */
 final class ExpiryCheck {
     /** A shard that has just come back sends new orders while it works through its cancels. */
@@ -17,13 +18,16 @@ final class ExpiryCheck {
     /** A message that a real venue read this late may have left in time, since a real machine can stall unseen. */
     private static final long REAL_TRIP_MICROS = 250_000;
 
+    /** Whatever else went wrong, a shard that sent the venue new orders in this many seconds could have sent a cancel. */
+    private static final int SECONDS_SERVED_MIN = 3;
+
     private final RunFacts run;
     private final Outages outages;
     private final long slackMicros;
     private final Violations violations;
     private final List<LateFill> doubtful = new ArrayList<>();
 
-    private record LateFill(Line submit, String venue, String example, Spans unexplained) {}
+    private record LateFill(Line submit, String venue, String example, Spans unexplained, Spans neglected) {}
 
     ExpiryCheck(RunFacts run, Audit.Options options, Violations violations) {
         this.run = run;
@@ -51,7 +55,8 @@ final class ExpiryCheck {
     void check() {
         for (LateFill fill : doubtful) {
             if (outages.faultless(fill.submit, fill.unexplained) > outages.jitterMicros()
-                    || outages.routing(fill.submit, fill.venue, fill.unexplained) > SERVING_MAX_MICROS) {
+                    || outages.routing(fill.submit, fill.venue, fill.unexplained) > SERVING_MAX_MICROS
+                    || outages.secondsServed(fill.submit, fill.venue, fill.neglected) >= SECONDS_SERVED_MIN) {
                 violations.add("fill-after-expiry", fill.example);
             }
         }
@@ -61,10 +66,9 @@ final class ExpiryCheck {
         VenueFacts venue = run.venue(child.order.venue);
         String example = child + " filled " + (filledAt - submit.tradesUntil()) / 1_000 + " ms after its order's end";
         boolean atRest = child.restedAt != Line.NEVER && filledAt > child.restedAt;
-        if (atRest ? venue.takesExpiries() || child.order.expireAt != 0 : venue.stopsLateArrivals()) {
-            if (!outages.clocksSlow(submit, submit.t, child.order.t + 1)) {
-                violations.add("fill-after-expiry", example + ", which its venue could have prevented");
-            }
+        boolean preventable = atRest ? venue.takesExpiries() || child.order.expireAt != 0 : venue.stopsLateArrivals();
+        if (preventable && !outages.mostClocksSlow(submit, submit.t, child.order.t + 1)) {
+            violations.add("fill-after-expiry", example + ", which its venue could have prevented");
             return;
         }
         // Once the venue has read a child, nothing can overtake it.
@@ -72,13 +76,28 @@ final class ExpiryCheck {
                 Spans.of(end, filledAt).without(venue.away).without(Spans.of(child.order.t, child.arrivedAt()));
         if (atRest) {
             unexplained = unexplained.without(cancelsOnTheirWay(parent, child, venue));
-        } else {
+        } else if (leftInTime(submit, child)) {
             Spans held = outages.complete() ? outages.heldUp(child.order.venue) : Spans.of(end, end + REAL_TRIP_MICROS);
             unexplained = unexplained.without(held);
         }
-        if (unexplained.length() > 0) {
-            doubtful.add(new LateFill(submit, child.order.venue, example, unexplained));
+        Spans neglected = atRest ? Spans.of(end, Math.min(filledAt, firstCancelAt(parent, child))) : unexplained;
+        if (unexplained.length() > 0 || neglected.length() > 0) {
+            doubtful.add(new LateFill(submit, child.order.venue, example, unexplained, neglected));
         }
+    }
+
+    /** A pause does not excuse a child that its leader wrote after waking, and itself dated after the expiry. */
+    private boolean leftInTime(Line submit, Child child) {
+        return submit.expireAt == 0
+                || (child.order.began != Line.NEVER && child.order.began <= submit.expireAt + slackMicros);
+    }
+
+    private static long firstCancelAt(Parent parent, Child child) {
+        return Stream.of(Kind.CANCEL_READ, Kind.CANCEL)
+                .flatMap(kind -> parent.requests(kind, child.order.id).stream())
+                .mapToLong(cancel -> cancel.t)
+                .min()
+                .orElse(Spans.FOR_EVER);
     }
 
     /**

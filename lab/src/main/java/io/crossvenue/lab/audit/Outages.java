@@ -2,8 +2,10 @@ package io.crossvenue.lab.audit;
 
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Tells when a shard could work, without asking any router. The simulator records every fault, so there a shard could
@@ -21,9 +23,11 @@ final class Outages {
 
     private final Spans failovers = new Spans();
     private final Spans switches = new Spans();
+    private final Spans mostWereSlow = new Spans();
     private final Map<String, Spans> withoutMajority = new HashMap<>();
     private final Map<String, Spans> slowClocks = new HashMap<>();
     private final Map<List<String>, Spans> routing = new HashMap<>();
+    private final Map<List<String>, Set<Long>> secondsServed = new HashMap<>();
     private final Map<String, Spans> acknowledging = new HashMap<>();
     private final Map<String, Spans> heldUp = new HashMap<>();
     private boolean complete;
@@ -39,6 +43,7 @@ final class Outages {
             }
             case "fault" -> failovers.add(t, t + FAILOVER_MICROS);
             case "killSwitch" -> switches.add(t, Spans.FOR_EVER);
+            case "mostWereSlow" -> mostWereSlow.add(t, Spans.FOR_EVER);
             case "noMajority" -> addSpan(withoutMajority, fields);
             case "slowClocks" -> addSpan(slowClocks, fields);
             case "heldUp" -> of(heldUp, fields.text("venue")).add(fields.whole("from", 0), t + jitterMicros);
@@ -55,8 +60,12 @@ final class Outages {
             addSlice(of(acknowledging, shardOf(submit)), submit.ackedAt, SECOND_MICROS);
         }
         for (Child child : parent.children) {
+            List<String> route = List.of(shardOf(submit), child.order.venue);
+            if (child.order.t - submit.t < SECOND_MICROS) {
+                secondsServed.computeIfAbsent(route, first -> new HashSet<>()).add(child.order.t / SECOND_MICROS);
+            }
             if (child.order.t - submit.t < PROMPT_MICROS) {
-                addSlice(of(routing, List.of(shardOf(submit), child.order.venue)), child.order.t, PROMPT_MICROS);
+                addSlice(of(routing, route), child.order.t, PROMPT_MICROS);
             }
         }
     }
@@ -86,14 +95,23 @@ final class Outages {
         return withRightClocks(submit, time).shared(of(routing, List.of(shardOf(submit), venue)));
     }
 
+    /** In how many whole seconds of this time the order's shard sent the venue a new order. Call it once all are added. */
+    long secondsServed(Line submit, String venue, Spans time) {
+        Spans judged = withRightClocks(submit, time);
+        return secondsServed.getOrDefault(List.of(shardOf(submit), venue), Set.of()).stream()
+                .map(second -> Spans.of(second * SECOND_MICROS, (second + 1) * SECOND_MICROS))
+                .filter(second -> second.shared(judged) == SECOND_MICROS)
+                .count();
+    }
+
     /** How much of this time the order's shard was acknowledging new orders. Call it once all are added. */
     long acknowledging(Line submit, Spans time) {
         return withRightClocks(submit, time).shared(of(acknowledging, shardOf(submit)));
     }
 
-    /** Whether the order's shard had a slow clock, and no majority of right ones, at any point of this time. */
-    boolean clocksSlow(Line submit, long from, long until) {
-        return of(slowClocks, submit.shard).meets(from, until);
+    /** Whether the order's shard had slow clocks at any point of this time. One alone cannot set the agreed time back. */
+    boolean mostClocksSlow(Line submit, long from, long until) {
+        return mostWereSlow.meets(from, until) && of(slowClocks, submit.shard).meets(from, until);
     }
 
     /** When a pause or a cut link could keep a child that had left from reaching the venue. */

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
  *       moved.
  *   <li>{@code noMajority}, {@code slowClocks}: {@code shard, from}. Until now, the shard had no majority that was sound
  *       and linked; or it had a slow clock, and no majority of right ones.
+ *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
  *   <li>{@code killSwitch}: an operator began to turn one on.
  * </ul>
@@ -45,6 +46,7 @@ final class FaultRecord {
     private final Map<SimRouter, Integer> lossesSeen = new LinkedHashMap<>();
     private final Set<Replica> mustRecover = new HashSet<>();
     private final Set<Replica> couldRecover = new HashSet<>();
+    private final Set<SimRouter> wereSlow = new HashSet<>();
     private long changedAt;
     private long lookedAt;
     private boolean switched;
@@ -75,6 +77,7 @@ final class FaultRecord {
             }
             state = newState;
             noteWhoMustRecover(now);
+            noteSlowClocks();
             for (int shard = 0; shard < cluster.membership().shards(); shard++) {
                 List<SimRouter> replicas = cluster.replicasOf(shard);
                 follow(
@@ -117,6 +120,16 @@ final class FaultRecord {
             spellsSince.putIfAbsent(spell, lookedAt);
         } else if (spellsSince.containsKey(spell)) {
             line(spell.event, world.wallMicros()).put(spell.key, spell.value).put("from", spellsSince.remove(spell));
+        }
+    }
+
+    private void noteSlowClocks() {
+        for (SimRouter router : cluster.routers) {
+            if (skewMicros(router) < 0
+                    && wereSlow.add(router)
+                    && wereSlow.size() == cluster.membership().replicas() / 2 + 1) {
+                line("mostWereSlow", lookedAt);
+            }
         }
     }
 

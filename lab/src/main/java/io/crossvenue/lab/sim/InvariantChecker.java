@@ -70,6 +70,7 @@ final class InvariantChecker {
             RoutingEvent.INTENT_REFUSED,
             RoutingEvent.VENUE_CONTRADICTED_ITSELF,
             RouterEvent.HISTORY_LOST,
+            RouterEvent.FORGOTTEN_CHILD_LISTED,
             ReplicationEvent.MALFORMED_MESSAGE);
 
     private final Violations violations = new Violations();
@@ -108,9 +109,9 @@ final class InvariantChecker {
         ordersExpire = true;
     }
 
-    /** A vouch stops the desk for lost history, whether or not any was lost. */
-    void vouched() {
-        vouched = true;
+    /** A vouch stops the desk for lost history, whether or not any was lost. It excuses no earlier stop. */
+    void vouched(long historyLostSoFar) {
+        vouched |= historyLostSoFar == 0;
     }
 
     /** Every router has been stopped for a restore. From then on the archives must agree only with each other. */

@@ -115,15 +115,18 @@ final class Restore {
         restart.run();
         world.runFor(WATCH);
         Refusal denial = denialOf(forgotten, router, violations);
-        if (isUnknownToTheOthers(router)) {
-            if (denial == null) {
-                violations.add("restore-traded", "a router that was never added served " + forgotten.id());
+        boolean unknown = isUnknownToTheOthers(router);
+        cluster.routers.stream()
+                .filter(each -> each != router || !unknown)
+                .forEach(each -> each.placedStores()
+                        .forEach((folder, store) ->
+                                checker.inspect(each.machine().name(), folder, store)));
+        if (unknown) {
+            Incarnation now = router.running();
+            if (denial == null || (now != null && now.front.ready())) {
+                violations.add("restore-traded", "a router that was never added is ready, or served " + forgotten.id());
             }
-            return;
-        }
-        cluster.routers.forEach(each -> each.placedStores()
-                .forEach((folder, store) -> checker.inspect(each.machine().name(), folder, store)));
-        if (router.forgetful()) {
+        } else if (router.forgetful()) {
             violations.add("not-recovered", "a router with its disk from before a restore is not ready");
         } else if (denial == null || denial.kind() != Refusal.Kind.NOT_FOUND) {
             violations.add("restore-traded", "a disk from before the restore brought back " + forgotten.id());

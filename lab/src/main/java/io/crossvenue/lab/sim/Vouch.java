@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.replication.NextStep;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
@@ -100,7 +101,7 @@ final class Vouch {
             ifWaitingFor(asked, "router " + gone + " at ", running -> {
                 tell(Happening.VOUCHED, "at " + asked.machine() + ", without " + dead.machine());
                 running.router.vouchWithout(gone);
-                checker.vouched();
+                checker.vouched(world.countOf(RouterEvent.HISTORY_LOST));
                 if (!vouched) {
                     vouched = true;
                     market.keepDeskOpen();

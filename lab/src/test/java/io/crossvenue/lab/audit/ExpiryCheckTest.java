@@ -45,6 +45,26 @@ class ExpiryCheckTest {
                                 .terms("birch", "ordered", "exact")
                                 .simulated()
                                 .fault(900, "slowClocks", "'shard':1,'from':0")),
+                named(
+                        "though one clock was slow and another was down",
+                        rests(1_500)
+                                .terms("birch", "ordered", "exact")
+                                .simulated()
+                                .fault(900, "slowClocks", "'shard':0,'from':0")),
+                named("with no cancel, long after slow clocks were put right", sentBySlowClocks(6_000)),
+                named("on arrival, having left late from a router that was paused", heldUp(2_999)),
+                named(
+                        "on arrival, at a time of leaving that is unknown",
+                        takes(3_000, 3_001).simulated().fault(3_000, "heldUp", "'venue':'birch','from':10000")),
+                named(
+                        "with no cancel, while its shard served a venue that had just come back",
+                        rests(5_100).simulated().away("birch", 800, 2_000).serving("birch", 2_000, 5_000)),
+                named(
+                        "while a quiet shard sent the venue an order in each of three seconds",
+                        rests(5_100)
+                                .serving("birch", 2_000, 2_001)
+                                .serving("birch", 3_000, 3_001)
+                                .serving("birch", 4_000, 4_001)),
                 named("with no cancel and no fault", rests(1_002).simulated()),
                 named("though a fault was long over", rests(3_200).simulated().fault(100, "fault", "'version':1")),
                 named(
@@ -79,12 +99,7 @@ class ExpiryCheckTest {
     static Stream<Named<RunRecords>> excused() {
         return Stream.of(
                 named("at the very expiry", rests(1_000).terms("birch", "ordered", "exact")),
-                named(
-                        "the clocks were slow when it was sent",
-                        rests(1_500)
-                                .terms("birch", "ordered", "exact")
-                                .simulated()
-                                .fault(900, "slowClocks", "'shard':0,'from':0")),
+                named("most clocks were slow when it was sent", sentBySlowClocks(1_500)),
                 named(
                         "the venue had read its cancel in time",
                         cancelled(rests(1_200).simulated(), 950, 1_201)),
@@ -99,9 +114,7 @@ class ExpiryCheckTest {
                 named(
                         "the venue held it, and keeps no deadline",
                         takes(22, 3_000).simulated().terms("birch", "ordered", "seconds")),
-                named(
-                        "a cut link held it",
-                        takes(3_000, 3_001).simulated().fault(3_000, "heldUp", "'venue':'birch','from':10000")));
+                named("a cut link held it", heldUp(22)));
     }
 
     @ParameterizedTest
@@ -121,6 +134,21 @@ class ExpiryCheckTest {
                                 "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'gtc'")
                         .venue(23, "birch", "rest", "L-1", ""),
                 fillMs);
+    }
+
+    private static RunRecords sentBySlowClocks(long fillMs) {
+        return rests(fillMs)
+                .terms("birch", "ordered", "exact")
+                .simulated()
+                .fault(0, "mostWereSlow", "'version':1")
+                .fault(900, "slowClocks", "'shard':0,'from':0");
+    }
+
+    private static RunRecords heldUp(long sentMs) {
+        String terms = "'contract':'C0','side':'buy','size':5,'price':'0.50','timeInForce':'ioc','sent':";
+        return filled(submitted().venue(3_000, "birch", "order", "L-1", terms + sentMs * 1_000), 3_001)
+                .simulated()
+                .fault(3_000, "heldUp", "'venue':'birch','from':10000");
     }
 
     private static RunRecords overtaken(String finality) {

@@ -32,6 +32,7 @@ class EmptiedMarketTest {
         routers.nodes.forEach(node -> node.host.kill());
         routers.nodes.forEach(Routers.Node::start);
         routers.awaitReady();
+        assertThat(routers.refusal(bidFar("at once"))).isIn(Refusal.Kind.NOT_ALLOWED, Refusal.Kind.UNAVAILABLE);
         routers.runFor(1_000);
         assertThat(routers.refusal(bidFar("after"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
         routers.ask(front -> front.submit(key("near again"), near));

@@ -15,6 +15,7 @@ import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.ArchiveOptions;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -51,6 +52,7 @@ final class VenueAudit implements MassStatus.Reader {
     /** No id of ours is this long, and skipping to it would use up the ids. */
     private static final long ORDER_NUMBER_MAX = 1L << 56;
 
+    private final Host host;
     private final LeaderTerm term;
     private final ArchiveLookup lookup;
     private final String venue;
@@ -86,6 +88,7 @@ final class VenueAudit implements MassStatus.Reader {
     }
 
     VenueAudit(Host host, LeaderTerm term, ArchiveLookup lookup, String venue, ArchiveOptions options) {
+        this.host = host;
         this.term = term;
         this.lookup = lookup;
         this.venue = venue;
@@ -345,6 +348,7 @@ final class VenueAudit implements MassStatus.Reader {
         }
         long highest = children.stream().mapToLong(this::numberOf).max().orElseThrow();
         if (highest > history().lostThrough()) {
+            host.count(RouterEvent.FORGOTTEN_CHILD_LISTED);
             term.leader.propose(new Command.HistoryLost(
                     0, highest, venue + " has child " + children.get(0).childId() + ", and the log does not"));
         }
