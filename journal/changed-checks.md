@@ -171,3 +171,31 @@ It should also require 60,000 answers of 202, as every run below had. Nor does i
 | 0.3.0 | 0.4, 0.6, 1.0 and 0.5 s | 2 of 4 |
 
 Both runs over the bound had a change of leader. In the logs that were read, the leader had sent no heartbeat for a moment. Why is not known, and these runs are too few to tell the builds apart.
+
+## The sixth review
+A model-run reviewer who wrote none of the changes compared every test, draw and audit rule that changed after eff1d8c8 with what it replaced. No older scenario changed.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `HungDiskTest` | It waited two minutes for one. | Weaker, and mended: one minute again. The replica is ready after 55 s. |
+| `Restore.putBack` | A router that was never added need not rejoin. | Right: in seed 7100386 at eff1d8c8, the four restored routers were ready and knew nothing of router 5, which was not ready and refused the read. But no archive was compared any more. Now only that router's is left out, and it must not be ready. |
+| `HISTORY_LOST` after a vouch | Any stop for lost history passed in such a seed. | Weaker, and mended: not one before the vouch, nor a child that the log has forgotten. |
+| `EmptiedMarketTest` | It waited a second after the restart. | Weaker, and mended: it also bids at once. |
+| `MoveTest`, restored retired routers | It allowed no leader at all. | Weaker, and mended: exactly one. |
+| `Simulation.trade` | Traffic waits for the desk to open. | Sound: a desk that never opens fails the seed. Seeds no longer show how long that takes with a sick venue. |
+| `OneShardAwayTest`'s power cut, and the restores in `MoveTest` | They need the last router, or a vouch. | Different by design. That [costs availability](bug-survivor-boots-late.md). |
+| `ManyFillsTest`, `LongLifeTest` | The bound on fills now depends on the heap. | As strict: the bound that remains has a test that is expected to fail. |
+| `FarVenueTest`, `SickVenueTest`, `StandingStateTest`, `VenueExpiryTest`, `ReportOrderTest`, `ChangeTest`, `DeskEditorTest`, `BaselineTest`, `UndoneMoveTest`, and the refusals of forgotten orders | Each held an answer that is now wrong, or a set-up that no fix could pass. | Different by design, and as exact. |
+| The other tests that are no longer expected to fail | Tables, and more assertions. | Each keeps its old case and assertion. |
+
+### The stricter audit
+Of its 45 spoiled records, 44 pass the earlier audit, and the other fails both. But `fill-after-expiry` had become looser in four ways. Each is mended, and has a case in `ExpiryCheckTest`.
+- One slow clock and one router down excused a fill that the venue could have refused. It takes a majority of slow clocks again.
+- A child that was sent under slow clocks could rest for ever, even once they were right.
+- Any router's pause excused a child that had left after the expiry.
+- Three seconds of new orders and no cancel passed, if the orders were few or the venue had just come back.
+
+An `ioc` child that its venue has read and then holds is now excused, and rightly. These excuses may still hide what a router could do better:
+- On a `none` venue, a cancel that overtook its child excuses any late fill. The router could repeat that cancel at intervals.
+- The router's own queries can make a venue short of them, which excuses a late end.
+- A venue near its message limit excuses a worse price, and so mostly hides a [known issue](stricter-audit.md#what-it-found).
