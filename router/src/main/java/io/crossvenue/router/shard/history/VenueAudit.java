@@ -348,9 +348,10 @@ final class VenueAudit implements MassStatus.Reader {
         }
         long highest = children.stream().mapToLong(this::numberOf).max().orElseThrow();
         if (highest > history().lostThrough()) {
-            host.count(RouterEvent.FORGOTTEN_CHILD_LISTED);
             term.leader.propose(new Command.HistoryLost(
                     0, highest, venue + " has child " + children.get(0).childId() + ", and the log does not"));
+            // A deposed leader may be listed its successor's child, but it commits nothing.
+            term.whenCommitted(() -> host.count(RouterEvent.FORGOTTEN_CHILD_LISTED));
         }
         name(children);
         List<ListedChild> told = children.stream()
