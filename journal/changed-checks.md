@@ -186,6 +186,7 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 | `OneShardAwayTest`'s power cut, and the restores in `MoveTest` | They need the last router, or a vouch. | Different by design. That [costs availability](bug-survivor-boots-late.md). |
 | `ManyFillsTest`, `LongLifeTest` | The bound on fills now depends on the heap. | As strict: the bound that remains has a test that is expected to fail. |
 | `FarVenueTest`, `SickVenueTest`, `StandingStateTest`, `VenueExpiryTest`, `ReportOrderTest`, `ChangeTest`, `DeskEditorTest`, `BaselineTest`, `UndoneMoveTest`, and the refusals of forgotten orders | Each held an answer that is now wrong, or a set-up that no fix could pass. | Different by design, and as exact. |
+| `DeskCsvEditTest`, `DeskHistoryTest`, `OwnOrdersTest`, `VenueAwayAtStartTest`, `RecoveryTest` | A wider rule, or more cases. | As strict, or stricter. |
 | The other tests that are no longer expected to fail | Tables, and more assertions. | Each keeps its old case and assertion. |
 
 ### The stricter audit
