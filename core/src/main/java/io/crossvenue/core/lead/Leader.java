@@ -84,7 +84,7 @@ public final class Leader {
 
     /** Hears from a leader. */
     public interface Listener {
-        /** {@link #nextEntry} should be called once the input at hand has been handled. */
+        /** {@link #nextEntries} should be called once the input at hand has been handled. */
         void entryWanted();
 
         void count(RoutingEvent event);
@@ -287,8 +287,8 @@ public final class Leader {
         return !proposals.isEmpty();
     }
 
-    /** Hands over the commands so far, if any. */
-    public @Nullable CommandBatch nextEntry() {
+    /** Hands over the commands so far, oldest first. */
+    public List<CommandBatch> nextEntries() {
         decide();
         pressing = false;
         return proposals.take();

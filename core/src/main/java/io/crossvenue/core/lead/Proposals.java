@@ -9,7 +9,6 @@ import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A leader's commands on their way to the log. Each is applied at once to a copy of the ledger. A term's entries commit
@@ -17,12 +16,16 @@ import org.jspecify.annotations.Nullable;
  * Nothing in it may be told to anyone.
  */
 final class Proposals {
+    /** Commands share an entry's time for no longer than this, however long a starved or paused leader takes to log them. */
+    private static final long SHARED_MICROS = 50_000;
+
     private final Time time;
     private final Runnable wanted;
     /** Until {@link #begin}, the committed ledger itself. */
     private Ledger ahead;
 
     private boolean begun;
+    private List<CommandBatch> entries = new ArrayList<>();
     private List<Command> batch = new ArrayList<>();
     private long batchMicros;
 
@@ -45,17 +48,20 @@ final class Proposals {
 
     /** The time that the replicas will apply the next command with. */
     long atMicros() {
-        if (batch.isEmpty()) {
-            batchMicros = time.wallMicros();
-        }
-        return batchMicros;
+        long now = time.wallMicros();
+        return batch.isEmpty() || Math.abs(now - batchMicros) > SHARED_MICROS ? now : batchMicros;
     }
 
     /** Returns whether the command changes anything, and logs it only if so. Throws the ledger's {@link Refusal}. */
     boolean propose(Command command) {
         Invariant.check(begun, "a standby proposed a command");
-        if (!ahead.apply(command, atMicros())) {
+        long atMicros = atMicros();
+        if (!ahead.apply(command, atMicros)) {
             return false;
+        }
+        if (atMicros != batchMicros) {
+            closeBatch();
+            batchMicros = atMicros;
         }
         batch.add(command);
         wanted.run();
@@ -70,13 +76,17 @@ final class Proposals {
         return Objects.requireNonNull(ahead.orders().byNumber(number));
     }
 
-    @Nullable
-    CommandBatch take() {
-        if (batch.isEmpty()) {
-            return null;
+    List<CommandBatch> take() {
+        closeBatch();
+        List<CommandBatch> taken = entries;
+        entries = new ArrayList<>();
+        return taken;
+    }
+
+    private void closeBatch() {
+        if (!batch.isEmpty()) {
+            entries.add(new CommandBatch(batchMicros, batch));
+            batch = new ArrayList<>();
         }
-        CommandBatch entry = new CommandBatch(batchMicros, batch);
-        batch = new ArrayList<>();
-        return entry;
     }
 }

@@ -56,8 +56,10 @@ class CancelLogTest {
         long order = shard.restOnA();
         shard.leader.propose(new Command.StopOrder(order, Stop.TRADER, "T"));
 
-        assertThat(shard.leader.nextEntry().commands()).hasExactlyElementsOfTypes(Command.StopOrder.class);
-        assertThat(shard.leader.nextEntry()).isNull();
+        assertThat(shard.leader.nextEntries())
+                .singleElement()
+                .satisfies(entry -> assertThat(entry.commands()).hasExactlyElementsOfTypes(Command.StopOrder.class));
+        assertThat(shard.leader.nextEntries()).isEmpty();
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -29,7 +30,9 @@ class JoinedReportsTest {
                         report(shard, ChildState.WORKING, 30, ScriptedVenue.fill("x", 30)),
                         report(shard, ChildState.FILLED, 100, ScriptedVenue.fill("y", 70))));
 
-        assertThat(shard.leader.nextEntry().commands()).hasSize(1);
+        assertThat(shard.leader.nextEntries())
+                .flatExtracting(CommandBatch::commands)
+                .hasSize(1);
     }
 
     @Test

@@ -204,7 +204,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     void commit() {
         while (true) {
-            Optional.ofNullable(leader.nextEntry()).ifPresent(uncommitted::add);
+            uncommitted.addAll(leader.nextEntries());
             if (!logStalled && uncommitted.isEmpty() && !awaitingCommit.isEmpty()) {
                 awaitingCommit.remove(0).run();
                 continue;

@@ -7,7 +7,6 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
 import io.crossvenue.core.ledger.Command;
-import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Order;
@@ -278,12 +277,12 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     private void propose() {
-        CommandBatch entry = leader.nextEntry();
+        List<byte[]> slices = new ArrayList<>();
+        leader.nextEntries().forEach(entry -> slices.addAll(EntrySlices.encode(entry)));
         cancelling = false;
         List<Runnable> tasks = waiting;
         waiting = new ArrayList<>();
-        if (entry != null) {
-            List<byte[]> slices = EntrySlices.encode(entry);
+        if (!slices.isEmpty()) {
             for (int i = 0; i < slices.size(); i++) {
                 inFlight.add(i == slices.size() - 1 ? tasks : new ArrayList<>());
                 replica.propose(number, slices.get(i));
