@@ -41,6 +41,11 @@ record AdmittingTransport(
         ports.forEach(port -> port.config().setAutoRead(true));
     }
 
+    /** Vert.x takes a port's loops away before it closes the port, and fails on a connection that comes in between. */
+    void stopAccepting() {
+        ports.stream().filter(Channel::isActive).forEach(port -> port.close().awaitUninterruptibly());
+    }
+
     @Override
     public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
         return () -> {

@@ -175,6 +175,7 @@ public final class HttpApi implements AutoCloseable {
         if (closed.getAndSet(true)) {
             return;
         }
+        transport.stopAccepting();
         Future.join(servers.stream()
                         .map(server -> server.http().shutdown(DRAIN))
                         .toList())
