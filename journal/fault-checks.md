@@ -404,6 +404,17 @@ HTTP, raw FIX and WebSocket, and Chromium's WebDriver. Each was run once unless 
 On three separate machines, folders were copied with no `sync`, the routers were started, and all lost power seconds later. `identity` and `first-desk` were whole and all three
 came back ready, while an unsynced control file beside them was gone.
 
+## Two false alarms of the promise check
+
+**A list of open orders lacked an order** (four runs). Each order had filled 0.5 to 1.1 s before the list was asked for, and got a bust or a new price after it.
+The check takes a final order with no corrections to have been open until its `updatedAt`. A small update leaves out corrections that were sent before,
+and counts them in `correctionsBefore`, which the check did not read. So it took the time of the correction for the order's end.
+With that field read, one of the four records was judged again, and was clean.
+
+**A FIX order was never answered** (one run). The order got its New, was amended, and was sent again with PossResend, six times in all. Each repeat got an Order Status report within a second.
+That report bears the order's latest ClOrdID, as all its reports do, and the check's engine waited for one with the first. It should match by OrderID.
+The manual did not say which ClOrdID comes back, and now does.
+
 ## Not fixed
 
 - **A bust can be booked short.** Settle a child with no fills. The venue fills e1 for 30 and e2 for 20, and busts both. Deliver the bust of e2,
