@@ -19,4 +19,8 @@ had spared it its tombstone. Now the tombstone comes first. The old order is sti
 And a replacement that got a Reject (3) left no name, even in its own session. It does now, though a Reject does not wait for the save.
 Without shard 0, one replacement of an unknown name held up every later request on its Symbol. It now holds up none, and its date keeps it from undoing one.
 
-**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the six after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.
+**What a second tester found.** Each of those had a twin. A name that was refused in the cancel's own session still got no tombstone, so the held order bought 5,000. And a cancel that got a Reject left no name.
+Both are mended in the same way. So a cancel that names its order by a refused ClOrdID costs one more commit, and gets reason 4 while the trader's share of tombstones is full.
+Replacements and status requests set none there, since a chain of refused replacements would use up that share.
+
+**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the eight after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.

@@ -150,7 +150,7 @@ final class ClientConnection implements SessionApplication {
     @Override
     public void rejected(Inbound message) {
         TradingSession loggedOn = trading;
-        if (loggedOn != null && message.type().equals("G")) {
+        if (loggedOn != null && (message.type().equals("F") || message.type().equals("G"))) {
             tasks.run(() -> loggedOn.rejected(message));
         }
     }

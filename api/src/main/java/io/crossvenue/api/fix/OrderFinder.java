@@ -62,6 +62,10 @@ record OrderFinder(Front front, Trader trader) {
             return orElse(found, () -> findByRefusedName(subject.root()));
         }
         if (!subject.root().equals(subject.named())) {
+            if (origin.type().equals("F")) {
+                // Another session may have given the refused name to a new order, which must not outlive this cancel.
+                found = orElse(found, () -> keepOut(subject.named(), origin));
+            }
             found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));
         }
         found = orElse(found, () -> keepOut(subject.named(), origin));

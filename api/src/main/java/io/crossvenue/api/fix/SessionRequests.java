@@ -53,7 +53,7 @@ final class SessionRequests {
     }
 
     /**
-     * A replacement is refused unread. A cancel right behind it is still taken, and may name it. One of the tasks runs, once
+     * A change is refused unread. A cancel right behind it is still taken, and may name it. One of the tasks runs, once
      * it is known whether a later session may do so too.
      */
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -157,14 +157,11 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
-    /** A replacement is getting a Reject, which waits for nothing. Its ClOrdID still names its order, if both can be read. */
-    void rejected(Inbound replacement) {
+    /** A cancel or replacement is getting a Reject, which waits for nothing. Its ClOrdID still names its order, if both can be read. */
+    void rejected(Inbound change) {
         try {
             requests.passOver(
-                    replacement.text(Tag.CL_ORD_ID),
-                    OrderTarget.read(replacement, Tag.ORIG_CL_ORD_ID),
-                    () -> {},
-                    () -> {});
+                    change.text(Tag.CL_ORD_ID), OrderTarget.read(change, Tag.ORIG_CL_ORD_ID), () -> {}, () -> {});
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
         }

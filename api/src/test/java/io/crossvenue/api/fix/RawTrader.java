@@ -33,10 +33,10 @@ final class RawTrader implements Connection.Handler {
     boolean closed;
     boolean answersTestRequests = true;
     String cursor = "";
+    String senderCompId;
 
     private final Bench bench;
     private final Loop loop;
-    private final String name;
     private final StringBuilder unread = new StringBuilder();
     private Connection connection;
     private int taken;
@@ -44,7 +44,7 @@ final class RawTrader implements Connection.Handler {
     RawTrader(Bench bench, Loop loop, String name) {
         this.bench = bench;
         this.loop = loop;
-        this.name = name;
+        senderCompId = name;
     }
 
     /** One character for each byte. */
@@ -63,7 +63,7 @@ final class RawTrader implements Connection.Handler {
     /** The fields after BodyLength of the next message, one character for each byte. */
     String body(String type, String fields) {
         String text = "35=%s|49=%s|56=CROSSVENUE|34=%d|52=%s|%s"
-                .formatted(type, name, nextOut++, time(clockOffsetSec), fields.isEmpty() ? "" : fields + "|");
+                .formatted(type, senderCompId, nextOut++, time(clockOffsetSec), fields.isEmpty() ? "" : fields + "|");
         return new String(text.replace('|', '\u0001').getBytes(UTF_8), ISO_8859_1);
     }
 

@@ -502,6 +502,36 @@ class RequestOrderTest {
         assertThat(cluster.all()).allMatch(Order::isFinal);
     }
 
+    @Test
+    void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession() {
+        enterAndReplace();
+        alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
+        RawTrader other = bench.connect("alice");
+        other.senderCompId = "alice-2";
+        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        cluster.holdNextChange();
+        other.send("D", "11=b|" + BUY_100);
+        alice.send("F", "11=x|41=b|55=RAIN|54=1");
+
+        cluster.release();
+        bench.settle();
+
+        assertThat(cluster.submitted).containsKey("b");
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertThat(cluster.all()).allMatch(Order::isFinal);
+    }
+
+    @Test
+    void aMalformedCancelStillNamesItsOrder() {
+        enterAndReplace();
+        alice.send("F", "11=c|41=a|55=RAIN|54=1|1=");
+        assertThat(alice.heard(35)).containsExactly("35=3");
+
+        alice.send("F", "11=d|41=c|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
     @ParameterizedTest
     @CsvSource({"|1=, false", "|1=, true", "|44=3.1E-1, false", "|44=3.1E-1, true"})
     void aMalformedReplacementStillNamesItsOrder(String fault, boolean inALaterSession) {
