@@ -52,7 +52,7 @@ final class Room implements CutOff.Listener {
     /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
     @Override
     public void from(List<Integer> shards) {
-        if (port != null && !shards.contains(0) && !clients.isEmpty()) {
+        if (port != null && !apiThread.front().shardsOutOfReach().contains(0) && !clients.isEmpty()) {
             port.turnAway();
             empty(CutOff.why(shards));
         }

@@ -106,6 +106,19 @@ class SessionTest {
     }
 
     @Test
+    void theyAlsoStayIfAnotherShardWasLostFirst() {
+        RawTrader alice = bench.logOn("alice");
+        bench.cluster.outOfReach = List.of(2);
+        bench.pass(4);
+        bench.cluster.outOfReach = List.of(0, 2);
+        bench.cluster.sessionsDown = true;
+
+        bench.pass(100);
+
+        assertThat(alice.closed).isFalse();
+    }
+
+    @Test
     @ExpectedToFail(
             value = "A router cannot tell whether shard 0 is down or only out of its own reach",
             withExceptions = MultipleFailuresError.class)
