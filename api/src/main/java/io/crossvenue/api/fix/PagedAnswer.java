@@ -4,18 +4,22 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** A long answer: it walks through a trader's orders no faster than the trader reads, and marks its last report. */
 final class PagedAnswer {
     private static final int PAGE_SIZE = 100;
+    private static final int SLICE = 200;
     private static final long CROWDED_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
     private final SessionContext sessionContext;
     private final Consumer<Refusal> failed;
-    private @Nullable Line waiting;
+    /** The newest stays until it is known whether it is the last. */
+    private final Deque<Line> unsent = new ArrayDeque<>();
+
     private int lines;
 
     /** One report, not yet sent. */
@@ -34,19 +38,29 @@ final class PagedAnswer {
     }
 
     void add(Line line) {
-        if (waiting != null) {
-            waiting.send(false);
-        }
-        waiting = line;
+        unsent.add(line);
         lines++;
     }
 
     /** Sends the last report, and returns how many there were. */
     int end() {
-        if (waiting != null) {
-            waiting.send(true);
+        if (!unsent.isEmpty()) {
+            unsent.remove().send(true);
         }
         return lines;
+    }
+
+    /** One order can have more reports than a session may leave unread. */
+    private void sendAllButTheNewest(Runnable then) {
+        for (int sent = 0; unsent.size() > 1; sent++) {
+            boolean crowded = sessionContext.sink().crowded();
+            if (crowded || sent == SLICE) {
+                sessionContext.calls().tasks().later(crowded ? CROWDED_WAIT_NS : 0, () -> sendAllButTheNewest(then));
+                return;
+            }
+            unsent.remove().send(false);
+        }
+        then.run();
     }
 
     private void page(boolean openOnly, Cursor from, Consumer<Order> visitor, Runnable then) {
@@ -57,11 +71,10 @@ final class PagedAnswer {
         Consumer<Front.Page> visit = page -> {
             Cursor next = page.next();
             page.orders().forEach(visitor);
-            if (next != null) {
-                sessionContext.calls().tasks().soon(() -> page(openOnly, next, visitor, then));
-            } else {
-                then.run();
-            }
+            sendAllButTheNewest(
+                    next == null
+                            ? then
+                            : () -> sessionContext.calls().tasks().soon(() -> page(openOnly, next, visitor, then)));
         };
         sessionContext
                 .calls()

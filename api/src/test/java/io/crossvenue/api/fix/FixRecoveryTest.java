@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.ChildState;
@@ -140,6 +141,32 @@ class FixRecoveryTest {
                         "35=AE 568=t 17=K001-1:e1 11=open 32=10 31=0.50 30=alder 12=0.00 912=N",
                         "35=AE 568=t 17=K001-2:e2 11=open 32=20 31=0.50 30=alder 12=0.00 912=Y",
                         "35=AQ 568=t 750=1 748=3");
+    }
+
+    @Test
+    void aTradeCaptureOfOneLongOrderWaitsForItsReader() {
+        // A long TradeRequestID is in every report, so that fewer of them pass the limit of 16 MiB unread.
+        int idBytes = AcceptorSession.SETTINGS.fieldBytesMax();
+        int fills = (20 << 20) / (idBytes + 250);
+        String request = "568=" + "t".repeat(idBytes) + "|569=1|11=long";
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.route("long", "alder", 5_000, fills + 1);
+        for (int i = 0; i < fills; i++) {
+            cluster.report("long", ChildState.WORKING, 1, 0);
+        }
+        RawTrader alice = bench.logOn("alice", cursor);
+        bench.pass(2);
+        alice.take();
+
+        alice.stopReading(true);
+        alice.send("AD", request);
+        alice.stopReading(false);
+        bench.pass(5);
+
+        assertThat(alice.closed).isFalse();
+        assertThat(alice.heard(35, 912, 748))
+                .hasSize(fills + 2)
+                .endsWith("35=AE 912=N", "35=AE 912=Y", "35=AQ 748=" + fills);
     }
 
     @Test
