@@ -200,3 +200,6 @@ An `ioc` child that its venue has read and then holds is now excused, and rightl
 - On a `none` venue, a cancel that overtook its child excuses any late fill. The router could repeat that cancel at intervals.
 - The router's own queries can make a venue short of them, which excuses a late end.
 - A venue near its message limit excuses a worse price, and so mostly hides a [known issue](stricter-audit.md#what-it-found).
+
+### `price-passed-over`: size counts as taken once its child reaches the venue
+A model-run reviewer replayed `BaselineTest`'s seed 5, and found that the check was right and that `75c440da` hides a router bug: a partial fill of the desk's resting child shrinks the desk's own size at once (`Liquidity.resized`), but nothing marks it as taken, so until the feed shows the fill, it passes for other firms' free size. The order waited for a colleague to step aside from 377 such contracts on fir, kept no claim on alder, lost alder's size to a later order and ended unfilled with 4.95 s left, against rule 2 of issue 31. The changed check is only looser, since it also excuses a later order's child that arrives before the end and fills up to 2 s after it, so it should be reverted and the router fixed.
