@@ -1,31 +1,56 @@
 # What the fixes since 0.3.0 cost
 
-The peak's p99 to done rose from 54 to 134 ms, and `failover`'s from 75 to 125, past its target of 120. `fillShare` rose by 0.02 in both, and
-mean `surplusCents` by 0.05. The medians of the time to a venue, the routers' CPU and `failover`'s longest gap stayed within 0.3.0's ranges.
+At `dd6d5037`, the peak's p99 to done has risen from 53 to 130 ms, and `failover`'s from 64 to 139, past its target of 120. `fillShare` rose by 0.02 in both, and
+mean `surplusCents` by 0.03 and 0.04. The p50 to a venue rose from 1.7 to 2.1 ms at the peak and from 1.9 to 2.9 in `failover`, and the routers' CPU by 10% and 12%.
+The median of `failover`'s longest gap stayed within 0.3.0's range.
 
-The 77 commits were measured together, so these runs do not say which of them costs the time. No other scenario was run.
+The 166 commits were measured together, so these runs do not say which of them costs the time. No later commit and no other scenario was run.
 
-## The runs
-0.3.0 is `64a6adec`, and "now" is `09494297`. They ran alternately, each with its own lab, on one virtual machine with 32 AMD EPYC cores and OpenJDK 17.0.15:
-`./crossvenue run scenarios/NAME.yaml --out D --seed N`, with the scenarios unchanged. All twelve runs passed the audit, and none refused an order.
+## The runs at `dd6d5037`
+0.3.0 is `64a6adec`. The two ran alternately, each with its own lab and audit, on one virtual machine with 32 AMD EPYC cores and OpenJDK 17.0.15:
+`./crossvenue run scenarios/NAME.yaml --out D --seed N`, with the scenarios unchanged. All twelve runs passed the audit, none refused an order, and none was repeated.
+Times are in ms. During 0.3.0's two runs of 973141 the machine's cores waited 13 s for the host, against under 3 s for any other two.
+
+| Scenario | Seed | Code | To done: p50 / p99 / p99.9 / most | p50 to a venue | `fillShare` | `surplusCents` | Longest gap: acknowledgements; children | Routers' CPU a parent, µs |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| `desk-peak` | 973141 | 0.3.0 | 16.9 / 53.3 / 109 / 428 | 1.69 | 0.904 | 2.430 | 23; 13 | 4,778 |
+| | | `dd6d5037` | 19.7 / 130.4 / 316 / 1,428 | 2.06 | 0.921 | 2.452 | 22; 12 | 5,192 |
+| | 973142 | 0.3.0 | 16.8 / 53.1 / 134 / 401 | 1.67 | 0.904 | 2.402 | 22; 15 | 4,720 |
+| | | `dd6d5037` | 19.3 / 127.5 / 338 / 2,129 | 2.01 | 0.925 | 2.420 | 18; 15 | 5,172 |
+| | 973143 | 0.3.0 | 17.0 / 53.3 / 154 / 487 | 1.65 | 0.902 | 2.386 | 19; 18 | 4,701 |
+| | | `dd6d5037` | 20.0 / 139.8 / 407 / 722 | 2.21 | 0.923 | 2.447 | 20; 16 | 5,387 |
+| `failover` | 973141 | 0.3.0 | 17.9 / 63.9 / 176 / 374 | 1.91 | 0.910 | 2.447 | 64; 72 | 6,546 |
+| | | `dd6d5037` | 21.5 / 130.1 / 345 / 1,021 | 2.57 | 0.920 | 2.466 | 56; 80 | 7,114 |
+| | 973142 | 0.3.0 | 17.9 / 72.7 / 206 / 442 | 1.97 | 0.912 | 2.431 | 85; 93 | 6,534 |
+| | | `dd6d5037` | 22.0 / 140.0 / 352 / 2,036 | 2.89 | 0.922 | 2.446 | 66; 75 | 7,301 |
+| | 973143 | 0.3.0 | 18.4 / 62.6 / 184 / 577 | 1.93 | 0.906 | 2.384 | 67; 77 | 6,615 |
+| | | `dd6d5037` | 22.8 / 138.8 / 345 / 1,686 | 2.90 | 0.932 | 2.479 | 76; 95 | 7,465 |
+
+At the peak, the ten seconds that hold the burst have a p99 of 192 to 293, against 0.3.0's 56 to 61. The other windows have 107 to 125, against 49 to 56.
+
+## The earlier runs, at `09494297`
+After the first 77 commits, the peak's p99 was 134 ms against 54, and `failover`'s 125 against 75. The medians of the time to a venue and of the routers' CPU were then
+within 0.3.0's ranges, which a busy host had widened. The two sets differ in seeds and host, so they do not measure the commits between them.
+
+The method was the same. All twelve runs passed the audit, and none refused an order.
 Times are in ms. During 0.3.0's two runs of 941061 the machine's cores waited 101 s for the host, against under 4 s for any other two.
 
 | Scenario | Seed | Code | To done: p50 / p99 / p99.9 / most | p50 to a venue | `fillShare` | `surplusCents` | Longest gap: acknowledgements; children | Routers' CPU a parent, µs |
 |---|---|---|--:|--:|--:|--:|--:|--:|
 | `desk-peak` | 941061 | 0.3.0 | 19.8 / 60.9 / 166 / 504 | 2.53 | 0.901 | 2.353 | 26; 18 | 5,545 |
-| | | Now | 20.2 / 133.9 / 357 / 4,131 | 2.17 | 0.927 | 2.425 | 23; 15 | 5,603 |
+| | | `09494297` | 20.2 / 133.9 / 357 / 4,131 | 2.17 | 0.927 | 2.425 | 23; 15 | 5,603 |
 | | 941062 | 0.3.0 | 17.0 / 54.0 / 144 / 425 | 1.75 | 0.899 | 2.375 | 19; 15 | 4,922 |
-| | | Now | 18.5 / 134.3 / 341 / 3,117 | 1.70 | 0.922 | 2.426 | 21; 18 | 4,910 |
+| | | `09494297` | 18.5 / 134.3 / 341 / 3,117 | 1.70 | 0.922 | 2.426 | 21; 18 | 4,910 |
 | | 941063 | 0.3.0 | 16.7 / 53.5 / 135 / 727 | 1.59 | 0.905 | 2.407 | 18; 18 | 4,589 |
-| | | Now | 18.5 / 126.8 / 305 / 1,169 | 1.85 | 0.916 | 2.439 | 34; 35 | 5,008 |
+| | | `09494297` | 18.5 / 126.8 / 305 / 1,169 | 1.85 | 0.916 | 2.439 | 34; 35 | 5,008 |
 | `failover` | 941061 | 0.3.0 | 20.4 / 87.0 / 250 / 451 | 2.60 | 0.903 | 2.362 | 80; 91 | 7,568 |
-| | | Now | 22.4 / 149.9 / 364 / 1,280 | 2.82 | 0.932 | 2.443 | 72; 88 | 7,613 |
+| | | `09494297` | 22.4 / 149.9 / 364 / 1,280 | 2.82 | 0.932 | 2.443 | 72; 88 | 7,613 |
 | | 941062 | 0.3.0 | 18.8 / 75.4 / 198 / 484 | 2.14 | 0.903 | 2.392 | 81; 94 | 6,887 |
-| | | Now | 20.1 / 123.7 / 317 / 941 | 2.25 | 0.917 | 2.381 | 63; 86 | 6,948 |
+| | | `09494297` | 20.1 / 123.7 / 317 / 941 | 2.25 | 0.917 | 2.381 | 63; 86 | 6,948 |
 | | 941063 | 0.3.0 | 17.6 / 62.5 / 155 / 1,010 | 1.81 | 0.903 | 2.437 | 67; 78 | 6,397 |
-| | | Now | 19.9 / 124.7 / 288 / 1,034 | 2.23 | 0.932 | 2.503 | 72; 75 | 6,835 |
+| | | `09494297` | 19.9 / 124.7 / 288 / 1,034 | 2.23 | 0.932 | 2.503 | 72; 75 | 6,835 |
 
-At the peak, the ten seconds that hold the burst have a p99 of 186 to 207 now, against 55 to 64. The other windows have 98 to 130, against 50 to 64.
+At the peak, the ten seconds that hold the burst have a p99 of 186 to 207, against 0.3.0's 55 to 64. The other windows have 98 to 130, against 50 to 64.
 
 ## The figures that these replace
 0.3.0 is `92207b8f` here. "0.2.0" is that release's router with a newer lab: commit `01e0dd2`, with `jvm/router.options` from `e997dd0`.
