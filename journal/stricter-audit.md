@@ -35,7 +35,6 @@ Each of these was traced in a seed before the rule changed.
 | A single contract's fee was lower than a large fill's, or a better price's fee rounded up past the limit | It knew one fee. It now has the usual one and the worst. |
 | The desk had taken the size, and other firms had put it back | A feed that lags cannot show that. |
 | An earlier order took the size just afterwards | It was that order's. |
-| A later order's child reached the venue 1 ms before the order ended, and took all the size 2 ms after | It went by the fill's time, though the size was spoken for. |
 | A share waited for a venue at its message limit, and then found a better price | The other shares' prices were right when they were chosen. |
 | A slow venue's feed or status was seconds behind | It left out the venue's latency and status lag. |
 | Stuck children took turns at a venue that allows 15 queries a second | It left out that limit. |

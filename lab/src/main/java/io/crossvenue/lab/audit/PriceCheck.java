@@ -47,7 +47,7 @@ final class PriceCheck {
         }
     }
 
-    private record Take(long submittedAt, long receivedAt, long size) {}
+    private record Take(long submittedAt, long size) {}
 
     private record Miss(Parent parent, Line submit, Side side, Standing best, long from, long until) {}
 
@@ -109,7 +109,7 @@ final class PriceCheck {
     }
 
     /**
-     * If other firms made up for what the desk took or had sent for meanwhile, a feed that lags could not yet show it. And what an earlier
+     * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what an earlier
      * order took just afterwards was that order's to take.
      */
     private long takenByOthers(Miss miss) {
@@ -119,7 +119,7 @@ final class PriceCheck {
                 .entrySet()
                 .stream()
                 .flatMap(at -> at.getValue().stream()
-                        .filter(take -> take.receivedAt < miss.until || take.submittedAt < miss.submit.ackedAt))
+                        .filter(take -> at.getKey() < miss.until || take.submittedAt < miss.submit.ackedAt))
                 .mapToLong(Take::size)
                 .sum();
     }
@@ -152,7 +152,7 @@ final class PriceCheck {
             if (bestPrices.containsKey(opposite) && fill.t <= child.arrivedAt()) {
                 taken.computeIfAbsent(opposite, first -> new TreeMap<>())
                         .computeIfAbsent(fill.t, first -> new ArrayList<>())
-                        .add(new Take(submittedAt, child.order.t, fill.size));
+                        .add(new Take(submittedAt, fill.size));
             }
         }
     }

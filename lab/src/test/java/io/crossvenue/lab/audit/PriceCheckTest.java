@@ -27,7 +27,6 @@ class PriceCheckTest {
                         offer(offer(pays("0.52"), "0.50", 4_000, 5_005), "0.50", 5_005, 6_000)),
                 named("a colleague rested behind the offer", colleagueOffers("0.51")),
                 named("a colleague took only part of the offer", colleagueTakes(60, 4_950, 4_953)),
-                named("a later order's child came just after the end", colleagueTakes(100, 5_005, 5_012)),
                 named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
                 named(
                         "its venues included birch",
@@ -51,7 +50,6 @@ class PriceCheckTest {
                         offer(offer(pays("0.52"), "0.50", 4_000, 5_001), "0.50", 5_004, 6_000)),
                 named("a colleague rested ahead of the offer", colleagueOffers("0.50")),
                 named("a colleague took as much as the offer", colleagueTakes(100, 4_950, 4_953)),
-                named("a later order's child had reached the venue", colleagueTakes(100, 5_005, 5_010)),
                 named("an earlier order came for the offer", colleagueTakes(100, 4_950, 5_023)),
                 named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
