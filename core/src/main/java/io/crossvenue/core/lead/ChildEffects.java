@@ -42,6 +42,15 @@ final class ChildEffects {
         }
     }
 
+    /** What a resting child has just filled stays on the feed for a while, where it must not pass for another firm's size. */
+    void partlyFilled(Order order, Child child, long size, Moment when) {
+        if (child.intent().resting()) {
+            Own ours = Liquidity.ownChild(order, child);
+            bookOf(order, child)
+                    .markTaken(ours.side().opposite(), ours.price(), size, new Moment(when.venueMicros(), false));
+        }
+    }
+
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
     void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {

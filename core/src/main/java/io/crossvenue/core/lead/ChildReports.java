@@ -97,6 +97,8 @@ final class ChildReports implements Gateway.Listener {
             routing.effects.acknowledged(order, after, when);
         } else if (before.settled() && !after.settled()) {
             liquidity.gateway(venue).inherit(order, after);
+        } else if (before.state() == ChildState.WORKING && after.filled() > before.filled()) {
+            routing.effects.partlyFilled(order, after, after.filled() - before.filled(), when);
         }
         return after;
     }

@@ -180,6 +180,25 @@ class SharedLevelTest {
     }
 
     @Test
+    void aColleaguesFillThatTheFeedHasYetToShowIsNoOtherFirmsSize() {
+        shard.submit(on("A", terms(Side.SELL, 444, 5_000, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.a.asks(5_000, 444);
+        shard.a.feedCatchesUp();
+        shard.b.asks(5_200, 100);
+        shard.waitMillis(10);
+        shard.a.reports(ChildState.WORKING, 377, ScriptedVenue.fill("x", 377));
+
+        long buy = shard.buy(TimeInForce.IOC);
+        shard.a.asks(5_000, 67);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+
+        assertThat(shard.a.cancels).isEmpty();
+        assertThat(pricesOf(buy)).containsExactly(5_200);
+    }
+
+    @Test
     void aColleagueThatTheFeedHasYetToShowHidesNothing() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_200, 100);

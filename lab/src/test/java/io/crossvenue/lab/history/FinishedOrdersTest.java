@@ -5,13 +5,17 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -28,6 +32,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
 class FinishedOrdersTest {
@@ -117,6 +123,29 @@ class FinishedOrdersTest {
         routers.leader().router.handOver();
         routers.runFor(2_000);
         assertThat(routers.trade("after", 1).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A lost archive's orders count as removed up to the time of the vouch",
+            withExceptions = MultipleFailuresError.class)
+    void aSubmitThatWasDueWhileEveryArchiveWasLostIsToldThatItNeverEntered() {
+        routers = Routers.trading(1);
+        trade(40);
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
+            node.start();
+        }
+        Terms late = buy(1).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 1_000_000));
+        routers.runFor(5_000);
+        routers.nodes.get(1).router.vouchWithout(1);
+        routers.awaitReady();
+        routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
+
+        Refusal.Kind answer = routers.refusal(routers.leader().send(front -> front.submit(key("late"), late)));
+
+        assertSoftly(promise -> promise.assertThat(answer).isEqualTo(Refusal.Kind.NEVER_ENTERED));
     }
 
     @ParameterizedTest
