@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
@@ -39,6 +40,10 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                 sessionContext
                                         .answers()
                                         .rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
+                            } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
+                                sessionContext
+                                        .answers()
+                                        .rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
                             } else {
                                 sessionContext.answers().unknownOrder(request, reference(request), refusal.detail());
                             }

@@ -545,6 +545,17 @@ class RequestOrderTest {
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"H, 11=lost", "H, 11=lost|37=K009", "F, 11=x|41=lost", "G, 11=x|41=lost|38=5|40=2|44=0.55"})
+    void aRequestAboutALostOrderIsNotToldThatThereIsNone(String type, String fields) {
+        bench.failNext(10, Refusal.Kind.FORGOTTEN, false);
+
+        alice.send(type, fields + "|55=RAIN|54=1");
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=0");
+    }
+
     @Test
     void aReplacementIsNotRefusedUntilItsNameIsSaved() {
         enterAndReplace();

@@ -37,6 +37,9 @@ public interface History {
     @Nullable
     String forgottenOrder(OrderKey key);
 
+    /** Whether a venue has named the order with this id as lost. */
+    boolean forgot(String orderId);
+
     boolean anyForgotten();
 
     /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */

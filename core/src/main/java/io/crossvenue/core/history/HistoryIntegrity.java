@@ -132,6 +132,12 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
+    public boolean forgot(String orderId) {
+        long tag = anyForgotten() ? ledger.ids().tag(orderId) : -1;
+        return tag >= 0 && forgotten.numberOf(tag) == ledger.ids().number(orderId);
+    }
+
+    @Override
     public boolean anyForgotten() {
         return !forgotten.isEmpty();
     }

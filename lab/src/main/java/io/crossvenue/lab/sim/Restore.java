@@ -89,7 +89,7 @@ final class Restore {
         if (asked == null || denial == null) {
             return;
         }
-        if (denial.kind() != Refusal.Kind.NOT_FOUND) {
+        if (!saysMissing(denial)) {
             violations.add("not-recovered", "after a restore: " + denial.detail());
         } else if (!asked.front.desk().kills().contains(Kill.DESK)) {
             violations.add("restore-traded", "the desk was not stopped, although it had forgotten " + newest.id());
@@ -100,6 +100,11 @@ final class Restore {
         } else if (mayReturn) {
             putBack(returning, abandoned, newest, violations);
         }
+    }
+
+    /** It is called lost if a venue has named it, and otherwise unknown. */
+    private static boolean saysMissing(Refusal denial) {
+        return denial.kind() == Refusal.Kind.FORGOTTEN || denial.kind() == Refusal.Kind.NOT_FOUND;
     }
 
     private static boolean isOutvotedEverywhere(SimRouter router) {
@@ -128,7 +133,7 @@ final class Restore {
             }
         } else if (router.forgetful()) {
             violations.add("not-recovered", "a router with its disk from before a restore is not ready");
-        } else if (denial == null || denial.kind() != Refusal.Kind.NOT_FOUND) {
+        } else if (denial == null || !saysMissing(denial)) {
             violations.add("restore-traded", "a disk from before the restore brought back " + forgotten.id());
         }
     }

@@ -177,6 +177,27 @@ class LostHistoryTest {
     }
 
     @Test
+    void aReadOrCancelOfAForgottenOrderSaysThatItIsLost() {
+        List<Storage.Image> backups = backUp();
+        Order forgotten = routers.trade("forgotten", 7);
+        restore(backups);
+        acceptTheLoss();
+
+        assertReadAndCancelGet(new OrderRef.ById(forgotten.id()), Kind.FORGOTTEN);
+        assertReadAndCancelGet(new OrderRef.ByKey(forgotten.key()), Kind.FORGOTTEN);
+        assertReadAndCancelGet(new OrderRef.ByKey(key("never sent")), Kind.NOT_FOUND);
+    }
+
+    private void assertReadAndCancelGet(OrderRef ref, Kind kind) {
+        for (Routers.Node node : routers.nodes) {
+            assertThat(routers.refusal(node.send(front -> front.order(Routers.ANN, ref))))
+                    .isEqualTo(kind);
+            assertThat(routers.refusal(node.send(front -> front.cancel(Routers.ANN, ref, null))))
+                    .isEqualTo(kind);
+        }
+    }
+
+    @Test
     void anIdWithAnotherTagNamesNoOrder() {
         String id = routers.trade("kept", 1).id();
         OrderRef mistyped = new OrderRef.ById(id.substring(0, id.length() - 1) + (id.endsWith("A") ? "B" : "A"));

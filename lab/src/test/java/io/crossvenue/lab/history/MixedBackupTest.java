@@ -74,7 +74,7 @@ class MixedBackupTest {
         routers.runFor(2_000);
 
         assertThat(routers.refusal(old.send(front -> front.order(Routers.ANN, new OrderRef.ByKey(key("forgotten0"))))))
-                .isEqualTo(Refusal.Kind.NOT_FOUND);
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
         Order since = routers.result(old.send(front -> front.order(Routers.ANN, new OrderRef.ByKey(key("since0")))));
         assertThat(since.filled()).isEqualTo(1);
     }

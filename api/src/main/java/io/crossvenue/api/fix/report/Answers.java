@@ -131,7 +131,8 @@ public final class Answers {
                             .number(Tag.CXL_REJ_REASON, UNKNOWN_ORDER_TO_CHANGE)
                             .text(Tag.TEXT, refusal.detail()));
         } else {
-            rejectMessage(request.origin(), NOT_AVAILABLE, refusal.detail());
+            int reason = refusal.kind() == Refusal.Kind.FORGOTTEN ? NOT_ACCEPTED : NOT_AVAILABLE;
+            rejectMessage(request.origin(), reason, refusal.detail());
         }
     }
 

@@ -45,8 +45,8 @@ final class OrderLists {
 
     void get(Caller caller, Call.Get call) {
         OrderSearch search = new OrderSearch(committed.ids(), call.owner(), call.order());
-        Consumer<Optional<Order>> answer = stored ->
-                caller.tell(new Notice.One(caller.id(), search.result(committed.find(search), stored), false));
+        Consumer<Optional<Order>> answer = stored -> caller.tell(
+                new Notice.One(caller.id(), search.result(committed.find(search), stored, committed.history()), false));
         if (committed.find(search) != null) {
             answer.accept(Optional.empty());
         } else {

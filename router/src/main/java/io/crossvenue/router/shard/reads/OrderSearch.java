@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -27,14 +28,29 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
     }
 
     /** Another trader's order is as unknown as one that does not exist. */
-    public Order result(@Nullable Order inMemory, Optional<Order> stored) {
+    public Order result(@Nullable Order inMemory, Optional<Order> stored, History history) {
         Order order = inMemory == null ? stored.orElse(null) : inMemory;
+        String lostId = order == null ? lostId(history) : null;
+        if (lostId != null) {
+            throw new Refusal(
+                    Refusal.Kind.FORGOTTEN,
+                    "the cluster has lost order " + lostId + ". It may have traded: ask an operator to reconcile");
+        }
         if (order == null
                 || (ref instanceof OrderRef.ById byId && !byId.orderId().equals(order.id()))
                 || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
             throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
         }
         return order;
+    }
+
+    /** Nothing tells whose a lost order was, so one that is asked for by its id is not limited to its owner. */
+    private @Nullable String lostId(History history) {
+        if (ref instanceof OrderRef.ByKey byKey) {
+            return owner.isEmpty() || owner.equals(byKey.key().trader()) ? history.forgottenOrder(byKey.key()) : null;
+        }
+        String id = ((OrderRef.ById) ref).orderId();
+        return history.forgot(id) ? id : null;
     }
 
     private long number() {
