@@ -203,3 +203,7 @@ An `ioc` child that its venue has read and then holds is now excused, and rightl
 
 ### `price-passed-over`: size counts as taken once its child reaches the venue
 A model-run reviewer replayed `BaselineTest`'s seed 5, and found that the check was right and that `75c440da` hides a router bug: a partial fill of the desk's resting child shrinks the desk's own size at once (`Liquidity.resized`), but nothing marks it as taken, so until the feed shows the fill, it passes for other firms' free size. The order waited for a colleague to step aside from 377 such contracts on fir, kept no claim on alder, lost alder's size to a later order and ended unfilled with 4.95 s left, against rule 2 of issue 31. The changed check is only looser, since it also excuses a later order's child that arrives before the end and fills up to 2 s after it, so it should be reverted and the router fixed.
+
+### Tests changed with `a29fb336` and `b8967f77`
+A model-run developer who wrote neither read them. `CancelLogTest` asserts the same of a list of entries. `MixedBackupTest` now requires the answer for a lost order, and `Restore` takes that or "unknown":
+both still fail if a forgotten order comes back, but `Restore` does not check which of the two is due.
