@@ -2,7 +2,6 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertAll;
 
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
@@ -11,8 +10,6 @@ import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Every clock is right, and every message takes a while. */
 class SlowLinksTest {
@@ -21,9 +18,6 @@ class SlowLinksTest {
     private final Routers routers = Routers.trading(1);
 
     @Test
-    @ExpectedToFail(
-            value = "A reading of a clock is taken as fresh, so the time lags by what the links delay it",
-            withExceptions = MultipleFailuresError.class)
     void anOrderThatIsLateByLessThanTheDelayDoesNotEnter() {
         Conditions calm = Conditions.CALM;
         for (long delay = 10_000; delay <= DELAY_MICROS; delay += 10_000) {
@@ -37,6 +31,6 @@ class SlowLinksTest {
         CompletableFuture<Front.Accepted> answer = routers.leader().send(front -> front.submit(key("late"), late));
         boolean entered = routers.result(answer.handle((accepted, refusal) -> accepted != null));
 
-        assertAll(() -> assertThat(entered).isFalse());
+        assertThat(entered).isFalse();
     }
 }

@@ -15,14 +15,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
-/** Tells the other routers what this one's wall clock reads, and hears theirs. */
+/** Asks the other routers what their wall clocks read, and answers them in turn. */
 public final class ClusterClock {
     private static final String SERVICE = "clock";
     static final long READ_EVERY_NS = 200 * Time.MILLIS;
 
     private final Loop loop;
     private final Membership membership;
-    private final Set<Link> readers = new LinkedHashSet<>();
+    private final Set<Link> sources = new LinkedHashSet<>();
     private final Map<Integer, PeerClock> others = new HashMap<>();
     private final List<MajorityClock> shards;
     private final MajorityClock cluster;
@@ -31,8 +31,11 @@ public final class ClusterClock {
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
 
+    /** @param askedNs by the asker's monotonic clock */
+    record Question(long askedNs) {}
+
     /** A router's wall clock at the moment of sending, and the agreed time if it has one, else 0. */
-    record Reading(long wallMicros, long agreedMicros) {}
+    record Reading(long askedNs, long wallMicros, long agreedMicros) {}
 
     public ClusterClock(Loop loop, Membership membership) {
         this.loop = loop;
@@ -73,16 +76,20 @@ public final class ClusterClock {
     }
 
     private void tick() {
-        List.copyOf(readers).forEach(this::tell);
+        List.copyOf(sources).forEach(this::ask);
         update();
         wrong.check(bestOffsets(), cluster.offsetMicros());
         loop.schedule(READ_EVERY_NS, this::tick);
     }
 
-    private void tell(Link link) {
+    private void ask(Link link) {
+        link.send(Codec.encode(new Question(loop.nowNs())));
+    }
+
+    private void answer(Link link, Question question) {
         long agreed = cluster.agreedOffsetMicros();
         long agreedMicros = agreed == MajorityClock.UNKNOWN ? 0 : loop.nowNs() / 1_000 + agreed;
-        link.send(Codec.encode(new Reading(loop.wallMicros(), agreedMicros)));
+        link.send(Codec.encode(new Reading(question.askedNs(), loop.wallMicros(), agreedMicros)));
     }
 
     private void update() {
@@ -103,8 +110,10 @@ public final class ClusterClock {
 
     private Map<Integer, Long> bestOffsets() {
         Map<Integer, Long> best = new HashMap<>();
-        others.forEach((router, clock) -> best.put(router, clock.offsetMicros()));
-        best.put(membership.self(), offsetOf(loop.wallMicros()));
+        long own = offsetOf(loop.wallMicros());
+        long presumed = cluster.presumedOffsetMicros(own);
+        others.forEach((router, clock) -> best.put(router, clock.offsetMicros(presumed)));
+        best.put(membership.self(), own);
         return best;
     }
 
@@ -119,7 +128,10 @@ public final class ClusterClock {
         }
 
         @Override
-        protected void linked(Link link) {}
+        protected void linked(Link link) {
+            sources.add(link);
+            ask(link);
+        }
 
         @Override
         protected void received(Link link, Reading reading) {
@@ -128,7 +140,7 @@ public final class ClusterClock {
             }
             boolean first = !others.containsKey(link.router());
             others.computeIfAbsent(link.router(), router -> new PeerClock())
-                    .heard(offsetOf(reading.wallMicros()), loop.nowNs());
+                    .heard(reading.wallMicros(), reading.askedNs(), loop.nowNs());
             if (first) {
                 update(); // A new leader may be waiting for this first reading.
             }
@@ -136,28 +148,26 @@ public final class ClusterClock {
 
         @Override
         protected void unlinked(Link link) {
+            sources.remove(link);
             others.remove(link.router());
         }
     }
 
     /** Another router's link to this one. */
-    private final class Reader extends Inbox<Reading> {
+    private final class Reader extends Inbox<Question> {
         Reader() {
-            super(Reading.class);
+            super(Question.class);
         }
 
         @Override
-        protected void linked(Link link) {
-            readers.add(link);
-            tell(link);
+        protected void linked(Link link) {}
+
+        @Override
+        protected void received(Link link, Question question) {
+            answer(link, question);
         }
 
         @Override
-        protected void received(Link link, Reading unasked) {}
-
-        @Override
-        protected void unlinked(Link link) {
-            readers.remove(link);
-        }
+        protected void unlinked(Link link) {}
     }
 }

@@ -17,9 +17,6 @@ public final class MajorityClock {
     /** Clocks this close agree, so this is as far as one slow clock can hold the time back. */
     private static final long AGREEMENT_MICROS = 100_000;
 
-    /** Longer than it takes for a fresh reading to follow one that a pause or a partition has made old. */
-    private static final long CONFIRM_NS = 300_000_000;
-
     static final long UNKNOWN = Long.MIN_VALUE;
 
     private final Loop monotonic;
@@ -28,7 +25,6 @@ public final class MajorityClock {
     private volatile long latestOffsetMicros;
     private long agreedOffsetMicros = UNKNOWN;
     private boolean agreedHere;
-    private long othersBehindSinceNs = UNKNOWN;
 
     MajorityClock(Loop monotonic) {
         this.monotonic = monotonic;
@@ -73,7 +69,7 @@ public final class MajorityClock {
         List<Long> rising = heardOffsetsMicros.stream().sorted().toList();
         long earliest = rising.get(rising.size() - 1 - minority);
         long latest = rising.get(minority);
-        if (!mayBeStale(earliest) && latest - earliest <= AGREEMENT_MICROS) {
+        if (latest - earliest <= AGREEMENT_MICROS) {
             agreedHere = true;
             agreedOffsetMicros = earliest;
         }
@@ -82,18 +78,9 @@ public final class MajorityClock {
         offsetMicros = offset;
     }
 
-    /** Whether only the others' clocks have gone back, and so lately that their readings may just be old. */
-    private boolean mayBeStale(long heardOffsetMicros) {
-        long nowNs = monotonic.nowNs();
-        long ownOffsetMicros = monotonic.wallMicros() - nowNs / 1_000;
-        if (!agreedHere
-                || heardOffsetMicros >= agreedOffsetMicros - JITTER_MICROS
-                || ownOffsetMicros < agreedOffsetMicros - JITTER_MICROS) {
-            othersBehindSinceNs = UNKNOWN;
-            return false;
-        }
-        othersBehindSinceNs = othersBehindSinceNs == UNKNOWN ? nowNs : othersBehindSinceNs;
-        return nowNs - othersBehindSinceNs < CONFIRM_NS;
+    /** What a right clock should read: the time that this process saw agreed, or else its own. */
+    long presumedOffsetMicros(long ownOffsetMicros) {
+        return agreedHere ? agreedOffsetMicros : ownOffsetMicros;
     }
 
     /** For a clock that must give a time before it has heard a majority: the agreed one, or else this guess. */

@@ -5,8 +5,9 @@ import java.util.Collections;
 import java.util.Deque;
 
 /**
- * Another router's clock, as its offset from this process's monotonic clock. A reading is old when it arrives, so an offset
- * can be too small and never too large. The largest recent one is used, because it was delayed least.
+ * Another router's clock, as its offset from this process's monotonic clock. It was read between the question and the
+ * answer, so each reading gives a least and a greatest offset. Of the recent least ones the largest is used, because it was
+ * delayed least.
  */
 final class PeerClock {
     private static final int READINGS_KEPT = 3;
@@ -16,9 +17,12 @@ final class PeerClock {
 
     private final Deque<Long> offsetsMicros = new ArrayDeque<>();
     private long arrivedNs;
+    private long greatestOffsetMicros;
 
     /** Those that were held up together count as one, so that they cannot push out all the timely ones. */
-    void heard(long offsetMicros, long nowNs) {
+    void heard(long wallMicros, long askedNs, long nowNs) {
+        long offsetMicros = wallMicros - nowNs / 1_000;
+        greatestOffsetMicros = wallMicros - askedNs / 1_000;
         if (!offsetsMicros.isEmpty() && nowNs - arrivedNs < TOGETHER_NS) {
             offsetsMicros.addLast(Math.max(offsetsMicros.removeLast(), offsetMicros));
             return;
@@ -30,7 +34,9 @@ final class PeerClock {
         }
     }
 
-    long offsetMicros() {
-        return Collections.max(offsetsMicros);
+    /** The presumed offset unless the readings rule it out, so that a slow link does not pass for a slow clock. */
+    long offsetMicros(long presumedMicros) {
+        long least = Collections.max(offsetsMicros);
+        return presumedMicros <= greatestOffsetMicros ? Math.max(least, presumedMicros) : least;
     }
 }

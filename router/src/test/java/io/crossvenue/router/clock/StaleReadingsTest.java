@@ -8,32 +8,46 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** After a pause or a partition, the others' readings are old, so their clocks all seem slow until the next ones come. */
+/** After a pause or a partition, or on a slow link, the others' readings are old when they come. */
 class StaleReadingsTest {
     private final World world = new World(1);
     private final Loop loop = world.machine("router").start().newLoop("clock");
     private final MajorityClock clock = new MajorityClock(loop);
+    private final PeerClock others = new PeerClock();
 
     @Test
-    void othersThatSeemSlowForOneReadingDoNotSetTheTimeBack() {
-        for (long behindMicros : new long[] {0, 150_000, 150_000, 0, 150_000, 150_000}) {
-            assertThat(lagOnHearing(behindMicros)).isZero();
+    void readingsThatAreOnlyOldNeverSetTheTimeBack() {
+        for (long heldMicros : new long[] {0, 150_000, 150_000, 0, 150_000, 150_000, 150_000, 900_000, 150_000}) {
+            assertThat(lagOnHearing(0, heldMicros)).isZero();
         }
     }
 
     @Test
     void othersThatStaySlowStillOutvoteThisClock() {
-        lagOnHearing(0);
-        lagOnHearing(150_000);
-        lagOnHearing(150_000);
+        lagOnHearing(0, 0);
+        lagOnHearing(150_000, 0);
+        lagOnHearing(150_000, 0);
 
-        assertThat(lagOnHearing(150_000)).isEqualTo(150_000);
+        assertThat(lagOnHearing(150_000, 0)).isEqualTo(150_000);
     }
 
-    private long lagOnHearing(long behindMicros) {
+    @Test
+    void aSlowLinkLetsNoFastClockMoveTheAgreedTime() {
+        lagOnHearing(150_000, 0);
+
+        for (int i = 0; i < 5; i++) {
+            assertThat(lagOnHearing(150_000, 400_000)).isEqualTo(150_000);
+        }
+    }
+
+    /** The question and the answer are each held up for as long. */
+    private long lagOnHearing(long behindMicros, long heldMicros) {
         world.runFor(Duration.ofMillis(200));
-        long own = loop.wallMicros() - loop.nowNs() / 1_000;
-        clock.agree(List.of(own, own - behindMicros, own - behindMicros), 3, MajorityClock.UNKNOWN);
+        long nowNs = loop.nowNs();
+        long own = loop.wallMicros() - nowNs / 1_000;
+        others.heard(loop.wallMicros() - behindMicros - heldMicros, nowNs - 2_000 * heldMicros, nowNs);
+        long theirs = others.offsetMicros(clock.presumedOffsetMicros(own));
+        clock.agree(List.of(own, theirs, theirs), 3, MajorityClock.UNKNOWN);
         return own - clock.offsetMicros();
     }
 }
