@@ -6,13 +6,12 @@
 
 **Cause.** 0.3.0 kept no list of revoked keys, its history drops the rows of a large upload, and revoking all keys names none.
 
-**Fix.** The upgrade marks a desk on which anyone lost all keys after such an upload. There a sheet can hold only keys that are valid now, and `issue-key` gives new ones.
-Shard 0's leader also revokes each key in `first-desk` that nobody holds, which covers those of `init` that a sheet replaced.
+**Fix.** The upgrade marks a desk whose history may omit a revoked key: a forgotten upload was followed by anything that takes keys without naming them, or lines have been dropped.
+There a sheet can hold only keys that are valid now, and `issue-key` gives new ones.
 
-**What failed.** Marking only the traders concerned: a second tester brought the key back under another name. Then relying on `first-desk` for that: a third tester replaced the leader's disk.
+**What failed.** Marking only the traders concerned: a second tester brought the key back under another name. Then reading the keys of `init` from `first-desk`: a third tester replaced the leader's disk.
+Then marking only after `revoke-key NAME all`, which missed a key that one sheet gave and another replaced. With the wider mark, the reading of `first-desk` and its `ForgottenKeysTest` are gone.
 
-**Cost.** On a marked desk no sheet can give a key.
+**Cost.** On a marked desk no sheet can give a key, and most upgraded desks that are kept by sheets are marked. Nothing that was stored can tell a leaked key from a new one.
 
-**What stays.** A key that came in one large sheet and was replaced by another is in no stored data. Marking every desk with two uploads would stop it, and take keys in sheets from nearly every upgraded desk.
-
-**Tests.** `DeskCsvEditTest.aKeyThatAnEarlierReleaseRevokedAndForgotComesBackUnderNoName`, `DeskHistoryTest` and `ForgottenKeysTest`.
+**Tests.** `DeskCsvEditTest.aKeyThatAnEarlierReleaseRevokedAndForgotComesBackUnderNoName`, and three in `DeskHistoryTest`.

@@ -24,10 +24,7 @@ public final class Desk {
     /** Of contracts, and of traders. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
-    /** Among the revoked keys, it marks a desk of which an earlier release forgot the keys of a large upload. */
-    private static final String UPLOAD_FORGOTTEN = "?";
-
-    /** And this, one where some of those may then have been revoked. */
+    /** Stands among the revoked keys for those that an earlier release forgot, and so is copied and merged with them. */
     private static final String REVOCATION_FORGOTTEN = "??";
 
     private DeskHistory history = DeskHistory.EMPTY;
@@ -70,12 +67,9 @@ public final class Desk {
                             DeskChanges.keysGiven(change),
                             DeskChanges.each(change, DeskChange.RevokeKey.class).map(DeskChange.RevokeKey::keyHash)))
                     .filter(hash -> !hash.isEmpty()));
-            desk.revoke(desk.history
-                    .fromFirstForgottenUpload()
-                    .map(part -> part instanceof DeskChange.RevokeKey revoke
-                                    && revoke.keyHash().isEmpty()
-                            ? REVOCATION_FORGOTTEN
-                            : UPLOAD_FORGOTTEN));
+            if (desk.history.mayOmitARevokedKey()) {
+                desk.revoke(Stream.of(REVOCATION_FORGOTTEN));
+            }
         }
         return desk;
     }
@@ -301,11 +295,6 @@ public final class Desk {
     /** Whether this may be a key that an earlier release revoked and then forgot. */
     public boolean mayHaveRevoked(String keyHash) {
         return revokedKeys.contains(REVOCATION_FORGOTTEN) && !tradersByKeyHash.containsKey(keyHash);
-    }
-
-    /** Whether an earlier release may have revoked keys that it then forgot. */
-    public boolean mayLackRevokedKeys() {
-        return revokedKeys.contains(UPLOAD_FORGOTTEN);
     }
 
     public List<Kill> kills() {

@@ -42,12 +42,26 @@ public final class DeskHistory {
         this.repaired = repaired;
     }
 
-    /** The parts of every change from the first upload of traders whose rows are no longer kept. */
-    Stream<DeskChange> fromFirstForgottenUpload() {
-        return lines.stream()
-                .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.class))
-                .dropWhile(part -> !(part instanceof DeskChange.Abridged rows
-                        && rows.what().equals(DeskChange.Abridged.TRADERS)));
+    /** Whether a key that no line names may have been taken away: lines are missing, or followed a forgotten upload. */
+    boolean mayOmitARevokedKey() {
+        return lines.size() < version().revision()
+                || lines.stream()
+                        .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.class))
+                        .dropWhile(part -> !isForgottenUpload(part))
+                        .skip(1)
+                        .anyMatch(DeskHistory::mayTakeUnnamedKeys);
+    }
+
+    private static boolean isForgottenUpload(DeskChange part) {
+        return part instanceof DeskChange.Abridged rows && rows.what().equals(DeskChange.Abridged.TRADERS);
+    }
+
+    private static boolean mayTakeUnnamedKeys(DeskChange part) {
+        return isForgottenUpload(part)
+                || (part instanceof DeskChange.RevokeKey revoke
+                        && revoke.keyHash().isEmpty())
+                || (part instanceof DeskChange.PutTraders
+                        && DeskChanges.keysGiven(part).findAny().isPresent());
     }
 
     static DeskHistory of(List<Line> lines) {

@@ -5,15 +5,15 @@ import static io.crossvenue.core.desk.Desks.after;
 import static io.crossvenue.core.desk.Desks.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class DeskHistoryTest {
     private static final DeskChange ON = new DeskChange.SetKill(Kill.DESK, true);
@@ -41,32 +41,47 @@ class DeskHistoryTest {
         }
     }
 
-    @Test
-    void aDeskWhoseRevokedKeysAnEarlierReleaseForgotIsMarkedForGood() {
-        Desk uploaded = Desks.after(Desks.FIRST, largeUpload("key-"));
+    static Stream<DeskChange> changesThatTakeAKeyWithoutNamingIt() {
+        return Stream.of(
+                new DeskChange.RevokeKey("T1", ""),
+                largeUpload("new-"),
+                new DeskChange.PutTraders(List.of(new Trader("T1", false, List.of("new-1"), Limits.UNSET))));
+    }
+
+    @ParameterizedTest(name = "{index}")
+    @MethodSource("changesThatTakeAKeyWithoutNamingIt")
+    void aDeskWhoseRevokedKeysAnEarlierReleaseForgotIsMarkedForGood(DeskChange taking) {
         Desk desk = Desks.after(
-                Desks.after(uploaded, new DeskChange.RevokeKey("T1", "")), new DeskChange.AddKey("T1", "new"));
+                Desks.after(Desks.after(Desks.FIRST, largeUpload("old-")), taking), new DeskChange.AddKey("T1", "new"));
         Desk upgraded = asAnEarlierReleaseStored(desk);
 
         for (Desk later : List.of(upgraded, Desk.of(upgraded.whole()))) {
-            assertThat(later.mayLackRevokedKeys()).isTrue();
-            assertThat(later.mayHaveRevoked("key-1")).isTrue();
+            assertThat(later.mayHaveRevoked("old-1")).isTrue();
             assertThat(later.mayHaveRevoked("new")).isFalse();
-            assertThat(later.mayHaveRevoked("key-2")).isFalse();
         }
         assertThat(Desk.of(desk.whole()).mayHaveRevoked("other")).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An earlier release stored nothing of a large upload's keys once they were replaced",
-            withExceptions = MultipleFailuresError.class)
-    void soIsAKeyThatASheetReplacedUnderAnEarlierRelease() {
-        Desk upgraded = asAnEarlierReleaseStored(
-                Desks.after(Desks.after(Desks.FIRST, largeUpload("old-")), largeUpload("new-")));
+    void soIsOneWhoseOldestLinesWereDropped() {
+        Desk desk = Desks.after(
+                Desks.after(Desks.FIRST, new DeskChange.AddKey("ann", "old")), new DeskChange.RevokeKey("ann", "old"));
+        for (int i = 0; i < DeskHistory.LINES_MAX; i++) {
+            desk = Desks.after(desk, new DeskChange.SetKill(Kill.DESK, true));
+        }
 
-        assertSoftly(promise -> promise.assertThat(upgraded.revoked("old-1") || upgraded.mayHaveRevoked("old-1"))
-                .isTrue());
+        assertThat(asAnEarlierReleaseStored(desk).mayHaveRevoked("old")).isTrue();
+    }
+
+    @Test
+    void oneThatLostOnlyKeysWhichItsHistoryNamesIsNotMarked() {
+        Desk desk = Desks.after(
+                Desks.after(Desks.after(Desks.FIRST, largeUpload("old-")), new DeskChange.RevokeKey("T1", "old-1")),
+                new DeskChange.PutTraders(List.of(new Trader("T2", true, List.of(), Limits.UNSET))));
+        Desk upgraded = asAnEarlierReleaseStored(desk);
+
+        assertThat(upgraded.revoked("old-1")).isTrue();
+        assertThat(upgraded.mayHaveRevoked("other")).isFalse();
     }
 
     private static DeskChange largeUpload(String keyPrefix) {

@@ -19,7 +19,6 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /**
  * Keeps the desk in a leader's log. Shard 0 makes the revisions. Every other shard copies its router's desk, one entry at
@@ -30,9 +29,6 @@ public final class DeskKeeper {
 
     /** A large change keeps others out for this long after each of its slices. */
     private static final long STAGING_HELD_NS = 2_000 * Time.MILLIS;
-
-    /** Reading the first desk takes a moment, which a failover cannot spare. */
-    private static final long RECALL_AFTER_NS = 500 * Time.MILLIS;
 
     private final RouterContext context;
     private final LeaderTerm term;
@@ -50,7 +46,7 @@ public final class DeskKeeper {
     public void start(Desk newest) {
         if (ordersRevisions()) {
             configure();
-            term.after(RECALL_AFTER_NS, this::recallFirstKeys);
+
         } else {
             heard(newest);
             compareLater();
@@ -140,25 +136,6 @@ public final class DeskKeeper {
             copy();
         } else if (!added.venues().isEmpty()) {
             revise(0, Revision.CONFIGURATION, added, new LastWord(Timing.NONE, term.wallMicros()));
-        }
-    }
-
-    /** The file that {@code init} made has the keys that the desk began with, which an earlier release's history has dropped. */
-    private void recallFirstKeys() {
-        DeskChange first =
-                own().mayLackRevokedKeys() ? context.settings().firstDesk().get() : null;
-        List<String> forgotten = Stream.ofNullable(first)
-                .flatMap(DeskChanges::keysGiven)
-                .filter(hash -> own().traderWithKeyHash(hash) == null && !own().revoked(hash))
-                .limit(DeskChanges.SLICE_ROWS)
-                .toList();
-        if (!forgotten.isEmpty()) {
-            revise(
-                    0,
-                    Revision.CONFIGURATION,
-                    new DeskChange.PutRevokedKeys(forgotten),
-                    new LastWord(Timing.NONE, term.wallMicros()));
-            term.whenCommitted(this::recallFirstKeys);
         }
     }
 
