@@ -22,3 +22,8 @@ Spreading it as a stop would lose its guard against undoing an operator's decisi
 ## `admin kill` took 31 s to answer with shard 0's routers paused
 
 By reading, the switch is in force after the first router that served. The command then tries each router once for a full answer, and waits 8 s for each that is frozen.
+
+## A returning shard waits while its router's desk has forked and shard 0 is down
+
+By reading: `Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.
+The other branch may hold a kill or a revocation that this shard lacks, and only shard 0 can merge the two. So it waits, as after a power cut. No child is sent meanwhile, and a pull cancels those that rest.
