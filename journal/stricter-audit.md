@@ -44,11 +44,13 @@ Each of these was traced in a seed before the rule changed.
 ## Still looser than the promise
 The price check sees only `ioc` orders, the best level of eight contracts, and venues that the order never tried. On FIX, fees after a correction are not compared.
 
-## Two fresh seeds that fail, and are not mended
+## Two fresh seeds that the checks got wrong
 
-Of campaign seeds 8200001 to 8200900 at `36cdf03d`, 898 passed. By their records, both failures are the checks' mistakes. Nobody else has confirmed that, and neither check has been changed.
+Of campaign seeds 8200001 to 8200900 at `36cdf03d`, 898 passed.
 
-| Seed | Violation | What the records show |
-|---|---|---|
-| 8200518 | `repeat-not-recognised`, `orphan` | The simulator lowered the retention to 2 s, and a trader's repeat with no `enterBy` then came for an order that had ended over 3 s before. Such a repeat is a new order. |
-| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare. The check took a one-lot's fee of 0.01 for the worst, though the rate is 0.010258, and a larger fill can round to more than 0.0103 each. |
+| Seed | Violation | What the records show | Now |
+|---|---|---|---|
+| 8200518 | `repeat-not-recognised`, `orphan` | The simulator lowered the retention to 2 s, and a trader's repeat with no `enterBy` then came for an order that had ended over 3 s before. Such a repeat is a new order. | Traders send no late repeat once the retention is short. `ShortRetention` sends its own, and judges them by their age. |
+| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, at a rate of 0.010258, rounded to the nearest cent. The check looked for the worst fee among fills of up to 16, and it is at 20. | It looks among fills of up to 1,000. |
+
+In the second, five children of 19 or fewer would have kept the limit. The planner does not take a level in such bites, and the manual now says so: wherever a fee rounds down, the best split would otherwise be one child for each contract.

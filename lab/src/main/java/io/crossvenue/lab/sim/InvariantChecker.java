@@ -109,6 +109,10 @@ final class InvariantChecker {
         ordersExpire = true;
     }
 
+    boolean ordersExpire() {
+        return ordersExpire;
+    }
+
     /** A vouch stops the desk for lost history, whether or not any was lost. It excuses no earlier stop. */
     void vouched(long historyLostSoFar) {
         vouched |= historyLostSoFar == 0;

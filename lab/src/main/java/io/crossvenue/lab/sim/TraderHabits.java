@@ -237,12 +237,17 @@ final class TraderHabits implements FrontDialer.Habits {
         soon(channel -> channel.call(front -> CompletableFuture.completedFuture(front.now()), overtake, refusal -> {}));
     }
 
+    /** Past its retention a repeat is a new order, so once that is short, only {@link ShortRetention} repeats. */
     private void repeatLater(Order finished) {
-        world.count(Whim.LATE_REPEAT);
-        soon(channel -> channel.call(
-                front -> front.submit(finished.key(), finished.submitted()),
-                accepted -> checker.repeated(finished, accepted),
-                refusal -> checker.denied("repeat-not-recognised", finished, refusal)));
+        soon(channel -> {
+            if (!checker.ordersExpire()) {
+                world.count(Whim.LATE_REPEAT);
+                channel.call(
+                        front -> front.submit(finished.key(), finished.submitted()),
+                        accepted -> checker.repeated(finished, accepted),
+                        refusal -> checker.denied("repeat-not-recognised", finished, refusal));
+            }
+        });
     }
 
     private void soon(Consumer<Channel> request) {
