@@ -1,0 +1,16 @@
+# Wrong answers that no router can prevent
+
+Each argument gives two situations in which the routers see the same and should act differently. Only stopping for good would be safe in both.
+
+| Limit | Why no fix exists | What limits the harm |
+|---|---|---|
+| Most of the routers' clocks are wrong | The routers read the same whether it is noon and their clocks are right, or one o'clock and they are an hour slow. Venues' clocks settle nothing, since they need not agree with anyone's. | No timeout frees size, so nothing overfills or is sent twice. A clock that differs from the others raises an alert. |
+| The desk's fee is lower than the venue's | A fee that the venue does not publish is first seen on a fill, which has then happened. Pricing for any possible fee would send nothing. | A published fee is obeyed too. An overcharge raises an alert, and a broken limit quarantines the venue. |
+| A venue's `finality` is untrue | Its "not found" is the same message whether or not the child will still arrive. Believing none is what `none` does, and pauses every order with a lost child. | The late fill is booked, and quarantines the venue. |
+| An operator's vouch, waiver or settlement is false | Each is asked for only when the proof is out of reach: on a dead disk, or at a venue that does not answer. With nothing to check it against, a true word and a false one look alike. | A vouch turns on the kill switch. A waived venue is checked when it returns. A settled child is still cancelled and asked about, and the venue's fills replace the operator's. |
+| A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
+
+Other limits have arguments of their own:
+
+- [The repeat of a forgotten order that no venue names](bug-forgotten-order-trades-again.md)
+- [Cancels after a power cut, with a shard still down](desk-leads.md)
