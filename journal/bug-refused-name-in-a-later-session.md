@@ -23,4 +23,4 @@ Without shard 0, one replacement of an unknown name held up every later request 
 Both are mended in the same way. So a cancel that names its order by a refused ClOrdID costs one more commit, and gets reason 4 while the trader's share of tombstones is full.
 Replacements and status requests set none there, since a chain of refused replacements would use up that share.
 
-**Tests.** `RequestOrderTest.aCancelInALaterSessionMayNameItsOrderByARefusedReplacement` and the eight after it, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.
+**Tests.** `RefusedNameTest`, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.

@@ -25,13 +25,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One order's requests take effect in the order sent, a "no" is final, and a cancel needs no connection. */
-class RequestOrderTest {
+class RequestOrderTest extends OneOrderFixture {
     private static final Terms HUNDRED = new Terms(Side.BUY, Outcome.YES, 100, 5_500, TimeInForce.GTC, 0);
     private static final List<String> NAMES = List.of("41=a", "41=g0", "37=K001|41=other");
-
-    private final Bench bench = new Bench();
-    private final LedgerFront cluster = bench.cluster;
-    private RawTrader alice = bench.logOn("alice");
 
     static Stream<Arguments> pairsOfNames() {
         return Stream.of(true, false)
@@ -274,21 +270,6 @@ class RequestOrderTest {
         assertThat(heard).containsExactly("39=8", "39=0");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aRefusedReplacementStillNamesItsOrder(boolean backToBack) {
-        enterAndReplace();
-        alice.queue("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
-        if (!backToBack) {
-            bench.settle();
-        }
-        alice.queue("H", "11=g1|55=RAIN|54=1");
-        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(alice.heard(35, 37, 39))
-                .containsExactly("35=9 37=K001 39=0", "35=8 37=K001 39=0", "35=8 37=K001 39=4");
-    }
-
     @Test
     void anOrderThatIsStillPendingWhenItsCancelHasWaitedIsNeverEntered() {
         cluster.loseNextChange();
@@ -425,127 +406,6 @@ class RequestOrderTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"TOO_FAST, 41=g0", "TOO_FAST, 37=K001|41=other", "UNAVAILABLE, 41=a"})
-    void aCancelInALaterSessionMayNameItsOrderByARefusedReplacement(Refusal.Kind why, String names) {
-        enterAndReplace();
-        bench.failNext(1, why, false);
-        alice.send("G", replace("g1", names, 500));
-        assertThat(alice.heard(35)).containsExactly(why == UNAVAILABLE ? "35=j" : "35=9");
-        alice = bench.logOn("alice", alice.cursor);
-        alice.take();
-
-        alice.send("H", "11=g1|55=RAIN|54=1");
-        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(alice.heard(35, 37, 39)).containsExactly("35=8 37=K001 39=0", "35=8 37=K001 39=4");
-    }
-
-    @Test
-    void soMayOneBehindAChainOfRefusalsThatNoLeaderCouldTrace() {
-        enterAndReplace();
-        for (int n = 1; n <= 3; n++) {
-            alice = bench.logOn("alice", alice.cursor);
-            cluster.down = true;
-            alice.send("G", replace("g" + n, "41=g" + (n - 1), 500));
-            assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
-            cluster.down = false;
-        }
-        bench.logOn("alice").send("F", "11=x|41=g3|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-    }
-
-    @Test
-    void anOrderIsNotCalledUnknownWhileRefusedNamesCannotBeRead() {
-        enterAndReplace();
-        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
-        alice = bench.logOn("alice", alice.cursor);
-        alice.take();
-        cluster.sessionsDown = true;
-
-        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"41=nosuch", "41=g1"})
-    void aNameThatOnlyShard0CanTraceHoldsUpNoOtherRequestAndUndoesNone(String name) {
-        enterAndReplace();
-        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
-        alice = bench.logOn("alice", alice.cursor);
-        alice.take();
-        cluster.sessionsDown = true;
-
-        alice.queue("G", replace("g2", name, 500));
-        alice.queue("G", replace("g3", "41=g0", 10));
-        alice.send("D", "11=b|" + BUY_100);
-        assertThat(alice.heard(11, 150)).contains("11=g3 150=5", "11=b 150=0");
-
-        cluster.sessionsDown = false;
-        bench.pass(1);
-        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g2");
-        assertThat(size()).isEqualTo(10);
-    }
-
-    @Test
-    void aHeldOrderThatWasGivenARefusedNameDoesNotOutliveItsCancel() {
-        enterAndReplace();
-        alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
-        cluster.holdNextChange();
-        alice.send("D", "11=b|" + BUY_100);
-        bench.logOn("alice").send("F", "11=x|41=b|55=RAIN|54=1");
-
-        cluster.release();
-        bench.settle();
-
-        assertThat(cluster.all()).allMatch(Order::isFinal);
-    }
-
-    @Test
-    void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession() {
-        enterAndReplace();
-        alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
-        RawTrader other = bench.connect("alice");
-        other.senderCompId = "alice-2";
-        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
-        cluster.holdNextChange();
-        other.send("D", "11=b|" + BUY_100);
-        alice.send("F", "11=x|41=b|55=RAIN|54=1");
-
-        cluster.release();
-        bench.settle();
-
-        assertThat(cluster.submitted).containsKey("b");
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-        assertThat(cluster.all()).allMatch(Order::isFinal);
-    }
-
-    @Test
-    void aMalformedCancelStillNamesItsOrder() {
-        enterAndReplace();
-        alice.send("F", "11=c|41=a|55=RAIN|54=1|1=");
-        assertThat(alice.heard(35)).containsExactly("35=3");
-
-        alice.send("F", "11=d|41=c|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"|1=, false", "|1=, true", "|44=3.1E-1, false", "|44=3.1E-1, true"})
-    void aMalformedReplacementStillNamesItsOrder(String fault, boolean inALaterSession) {
-        enterAndReplace();
-        alice.send(
-                "G", replace("g1", "41=g0", 500).replace("|44=0.55", fault.contains("44") ? "" : "|44=0.55") + fault);
-        assertThat(alice.heard(35)).containsExactly("35=3");
-
-        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-    }
-
-    @ParameterizedTest
     @CsvSource({"H, 11=lost", "H, 11=lost|37=K009", "F, 11=x|41=lost", "G, 11=x|41=lost|38=5|40=2|44=0.55"})
     void aRequestAboutALostOrderIsNotToldThatThereIsNone(String type, String fields) {
         bench.failNext(10, Refusal.Kind.FORGOTTEN, false);
@@ -554,20 +414,6 @@ class RequestOrderTest {
         bench.pass(1);
 
         assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=0");
-    }
-
-    @Test
-    void aReplacementIsNotRefusedUntilItsNameIsSaved() {
-        enterAndReplace();
-        cluster.sessionsDown = true;
-        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
-        bench.pass(1);
-        assertThat(alice.take()).isEmpty();
-
-        cluster.sessionsDown = false;
-        bench.pass(1);
-
-        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1");
     }
 
     @Test
@@ -599,20 +445,6 @@ class RequestOrderTest {
 
         assertThat(other.heard(11, 150)).endsWith("11=g2 150=5");
         assertThat(size()).isEqualTo(50);
-    }
-
-    private void enterAndReplace() {
-        alice.send("D", "11=a|" + BUY_100);
-        alice.send("G", replace("g0", "41=a", 200));
-        alice.take();
-    }
-
-    private static String replace(String id, String names, long size) {
-        return "11=" + id + "|" + names + "|" + BUY_100.replace("38=100", "38=" + size);
-    }
-
-    private long size() {
-        return cluster.named("a").terms().size();
     }
 
     /** With its numbers going on, and without closing the old connection. */

@@ -1,0 +1,24 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+
+/** Alice's session, and her order {@code a}. */
+abstract class OneOrderFixture {
+    final Bench bench = new Bench();
+    final LedgerFront cluster = bench.cluster;
+    RawTrader alice = bench.logOn("alice");
+
+    void enterAndReplace() {
+        alice.send("D", "11=a|" + BUY_100);
+        alice.send("G", replace("g0", "41=a", 200));
+        alice.take();
+    }
+
+    static String replace(String id, String names, long size) {
+        return "11=" + id + "|" + names + "|" + BUY_100.replace("38=100", "38=" + size);
+    }
+
+    long size() {
+        return cluster.named("a").terms().size();
+    }
+}
