@@ -10,7 +10,12 @@
 
 **Cost.** A client that repeats every 504 without reading it repeats these too. A tag does not tell whose order it was, so any trader who has a lost order's whole id learns that it is lost.
 
-**What stays.** An order that no list names is still unknown, and so is one that is asked for by a replacement's ClOrdID alone, since only the first is hashed.
+**By a replacement's ClOrdID.** Only the first ClOrdID is hashed, so such an order was still called unknown, and so was a surviving order whose replacement was lost. Nothing outside the lost log knows those names.
+So for `retentionDays` after a declared loss, the shard's leader saves the tombstone and refuses to say "unknown" (`EntryDeadline.requireNoLostNames`). The cost is that a ClOrdID which never existed gets reason 0 as well.
+A refused replacement's ClOrdID had a gap of its own: `OrderFinder` took "its order is lost" for "no such name".
+`LostHistoryTest.noClOrdIdIsCalledUnknownAfterALossSinceItMayBeALostReplacements` and `RefusedNameTest.aLostOrderIsNotCalledUnknownByTheNameOfItsRefusedReplacement` show them.
+
+**What stays.** Over HTTP, an order that no list names is still a 404.
 
 **Tests.** `LostHistoryTest.aReadOrCancelOfAForgottenOrderSaysThatItIsLost` and `RequestOrderTest.aRequestAboutALostOrderIsNotToldThatThereIsNone`.
 `MixedBackupTest.aDiskFromBeforeARestoreBringsNoOrderBack` and the simulator's restore held the old answer, and now take the new one.

@@ -19,9 +19,9 @@ class RefusedNamesTest {
         refuse("ann", 1);
         refuse("bob", RefusedNames.PER_TRADER_MAX + 1);
 
-        assertThat(names.orderOf(key("ann", 0))).isEqualTo(ORDER);
-        assertThat(names.orderOf(key("bob", 0))).isNull();
-        assertThat(names.orderOf(key("bob", 1))).isEqualTo(ORDER);
+        assertThat(names.get(key("ann", 0)).order()).isEqualTo(ORDER);
+        assertThat(names.get(key("bob", 0))).isNull();
+        assertThat(names.get(key("bob", 1)).order()).isEqualTo(ORDER);
     }
 
     @Test

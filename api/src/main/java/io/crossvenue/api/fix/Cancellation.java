@@ -61,6 +61,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                                                 message,
                                                 context.reportedOrders().get(target),
                                                 refusal);
+                                keepName(refusal);
                                 done.run();
                             }
                         });
@@ -68,7 +69,22 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
 
     /** A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. */
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
-        request.refuse(reported, refusal, done, null);
+        request.refuse(
+                reported,
+                refusal,
+                () -> {
+                    keepName(refusal);
+                    done.run();
+                },
+                null);
+    }
+
+    /** The refusal sends the engine to another router, so it is told even if its name cannot be saved. */
+    private void keepName(Refusal refusal) {
+        if (ClusterRequests.passing(refusal)) {
+            SessionContext context = request.sessionContext();
+            context.saveRefusedName(context.ownKey(message), subject.root(), Runnable::run, () -> {});
+        }
     }
 
     private Reporter reporter() {

@@ -7,25 +7,34 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
-record OrderFinder(Front front, Trader trader) {
+record OrderFinder(Front front, Trader trader, String senderCompId) {
     /** It never fails. */
     CompletableFuture<Subject> trace(OrderRef ref) {
-        return orElse(
-                        find(ref).thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true)),
-                        () -> traceRefusedName(ref))
+        return orElse(find(ref).thenApply(order -> found(ref, order, false)), () -> traceRefusedName(ref))
                 .exceptionally(failure -> new Subject(ref, ref, !isPassing(failure)));
     }
 
     /** Without shard 0 it still counts as traced, so that it holds up no other order. Dates keep replacements in order. */
     private CompletableFuture<Subject> traceRefusedName(OrderRef ref) {
-        return findByRefusedName(ref)
-                .handle((order, failure) -> failure == null
-                        ? new Subject(ref, new OrderRef.ByKey(order.key()), true, true)
-                        : new Subject(ref, ref, true, isPassing(failure)));
+        Subject unsettled = new Subject(ref, ref, true, true);
+        return orElse(
+                        orderOfRefusedName(ref)
+                                .thenCompose(order -> find(order)
+                                        .handle((it, failure) -> failure == null ? found(ref, it, true) : unsettled)),
+                        () -> CompletableFuture.completedFuture(new Subject(ref, ref, true)))
+                .exceptionally(failure -> unsettled);
+    }
+
+    private static Subject found(OrderRef ref, Order order, boolean refusedElsewhere) {
+        return new Subject(ref, new OrderRef.ByKey(order.key()), true, refusedElsewhere);
     }
 
     private static boolean isPassing(Throwable failure) {
@@ -45,31 +54,53 @@ record OrderFinder(Front front, Trader trader) {
                 : named;
     }
 
-    private CompletableFuture<Order> findByRefusedName(OrderRef ref) {
-        return ref instanceof OrderRef.ByKey byKey
-                ? front.orderOfRefusedName(byKey.key()).thenCompose(this::find)
-                : CompletableFuture.failedFuture(unknown());
+    private CompletableFuture<OrderRef> orderOfRefusedName(OrderRef ref) {
+        if (!(ref instanceof OrderRef.ByKey byKey)) {
+            return CompletableFuture.failedFuture(unknown());
+        }
+        return front.refusedName(byKey.key())
+                .thenCompose(name -> name.serves(senderCompId)
+                        ? CompletableFuture.completedFuture(name.order())
+                        : find(name.order()).thenApply(old -> {
+                            throw new Refusal(
+                                    Refusal.Kind.CONFLICT,
+                                    "no order has this ClOrdID. " + name.readBy()
+                                            + " used it for a refused change of order " + old.id()
+                                            + ", which is unchanged; if you mean that one, give its OrderID(37)");
+                        }));
     }
 
     /**
      * The order that a request means. A trader takes "unknown order" as final, so this fails with {@code NOT_FOUND} only
-     * once nothing that was sent before the request, and is still held up somewhere, can take that name.
+     * once nothing that was sent before the request, and is still held up somewhere, can take any of its names.
      */
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
-        CompletableFuture<Order> found = find(subject.named());
-        if (subject.refusedElsewhere()) {
-            found = orElse(orElse(found, () -> keepOut(subject.named(), origin)), () -> find(subject.root()));
-            return orElse(found, () -> findByRefusedName(subject.root()));
+        // What the name may mean, farthest first.
+        Deque<OrderRef> names = new ArrayDeque<>(List.of(subject.root(), subject.named()));
+        boolean indirect = !subject.root().equals(subject.named());
+        boolean askShard0 = subject.refusedElsewhere() || !subject.traced();
+        List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
+        steps.add(() -> find(subject.named()));
+        if (origin.type().equals("F") && (askShard0 || indirect)) {
+            // A new order that was given the refused name must not outlive this cancel, which goes on even if that
+            // fails.
+            steps.add(() -> keepOut(subject.named(), origin)
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unknown())));
         }
-        if (!subject.root().equals(subject.named())) {
-            if (origin.type().equals("F")) {
-                // Another session may have given the refused name to a new order, which must not outlive this cancel.
-                found = orElse(found, () -> keepOut(subject.named(), origin));
-            }
-            found = orElse(orElse(found, () -> find(subject.root())), () -> keepOut(subject.root(), origin));
+        if (indirect) {
+            steps.add(() -> find(subject.root()));
         }
-        found = orElse(found, () -> keepOut(subject.named(), origin));
-        return subject.traced() ? found : orElse(found, () -> findByRefusedName(subject.root()));
+        if (askShard0) {
+            steps.add(() -> orderOfRefusedName(subject.root()).thenCompose(order -> {
+                names.addFirst(order);
+                return find(order);
+            }));
+        }
+        steps.add(() -> firstOf(names.stream()
+                .distinct()
+                .<Supplier<CompletableFuture<Order>>>map(name -> () -> keepOut(name, origin))
+                .toList()));
+        return firstOf(steps);
     }
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */
@@ -84,6 +115,15 @@ record OrderFinder(Front front, Trader trader) {
         return front.setTombstone(key, null, origin.copiesStaleAtMicros())
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NEVER_ENTERED ? unknown() : failure));
+    }
+
+    /** Takes each step once those before it have found nothing. */
+    private static CompletableFuture<Order> firstOf(List<Supplier<CompletableFuture<Order>>> steps) {
+        CompletableFuture<Order> found = CompletableFuture.failedFuture(unknown());
+        for (Supplier<CompletableFuture<Order>> step : steps) {
+            found = orElse(found, step);
+        }
+        return found;
     }
 
     private static Refusal unknown() {

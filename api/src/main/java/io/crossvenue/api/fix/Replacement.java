@@ -27,6 +27,7 @@ final class Replacement {
     private final Origin origin;
     private final Subject subject;
     private final ChangeDate date;
+    private final Runnable stepAside;
     private final Runnable done;
     private boolean inDoubt;
 
@@ -35,11 +36,13 @@ final class Replacement {
             ApplicationRequest.Replace message,
             ChangeDate date,
             Subject subject,
+            Runnable stepAside,
             Runnable done) {
         this.date = date;
         this.request = request;
         this.message = message;
         this.subject = subject;
+        this.stepAside = stepAside;
         this.done = done;
         sessionContext = request.sessionContext();
         origin = message.origin();
@@ -166,16 +169,34 @@ final class Replacement {
 
     /** The engine may name the order by this ClOrdID in its next session, so the refusal waits until that can be traced. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
-        Runnable again = () -> sessionContext.calls().retry(this::start);
-        Runnable tell = () -> request.refuse(reported, refusal, done, again);
-        if (reported == null && !ClusterRequests.passing(refusal)) {
-            tell.run();
-        } else {
-            OrderRef order = reported == null
-                    ? subject.root()
-                    : new OrderRef.ByKey(reported.order().key());
-            sessionContext.saveRefusedName(sessionContext.ownKey(message), order, tell, again);
+        boolean passing = ClusterRequests.passing(refusal);
+        Runnable again = () -> {
+            if (passing) {
+                sessionContext.calls().retry(this::start);
+            } else {
+                stepAside.run();
+                sessionContext.calls().retry(() -> tell(reported, refusal));
+            }
+        };
+        if (reported == null && !passing) {
+            request.refuse(null, refusal, done, again);
+            return;
         }
+        OrderRef order = reported == null
+                ? subject.root()
+                : new OrderRef.ByKey(reported.order().key());
+        sessionContext.saveRefusedName(
+                sessionContext.ownKey(message),
+                order,
+                told -> request.refuse(
+                        reported,
+                        refusal,
+                        () -> {
+                            told.run();
+                            done.run();
+                        },
+                        again),
+                again);
     }
 
     private boolean isSavedIn(Order order) {

@@ -1,5 +1,7 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,12 +22,20 @@ final class RequestTurns {
     private final RequestSequencer tracing;
 
     private final RequestSequencer running;
+
+    /** Replacements with one ClOrdID, so that none is saved while another's refusal has yet to be told. */
+    private final RequestSequencer copies;
+
     private int unfinished;
+
+    /** @param stepAside lets the order's later requests start, since this one can no longer change it */
+    record Turn(Runnable stepAside, Runnable done) {}
 
     RequestTurns(SessionTasks tasks) {
         this.tasks = tasks;
         tracing = new RequestSequencer(tasks::soon);
         running = new RequestSequencer(tasks::soon);
+        copies = new RequestSequencer(tasks::soon);
     }
 
     int unfinished() {
@@ -60,6 +70,27 @@ final class RequestTurns {
                                 }));
                     }
                 })));
+    }
+
+    /** The same for a replacement, which may give up its turn before it has been answered. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void takeReplacement(OrderKey own, CompletableFuture<Subject> about, BiConsumer<Subject, Turn> work) {
+        take(
+                own.contract(),
+                about,
+                List.of(new OrderRef.ByKey(own)),
+                (subject, next) -> copies.take(List.of(own), nextCopy -> {
+                    CompletableFuture<Boolean> aside = new CompletableFuture<>();
+                    aside.thenRun(() -> {
+                        unfinished++;
+                        tasks.run(next);
+                    });
+                    work.accept(subject, new Turn(() -> aside.complete(true), () -> {
+                        aside.complete(true);
+                        unfinished--;
+                        nextCopy.run();
+                    }));
+                }));
     }
 
     /** The same for a request that changes nothing, so that it holds up no request about another order. */

@@ -4,6 +4,7 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.OrderKey;
@@ -11,6 +12,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
+import java.util.function.Consumer;
 
 /**
  * What a request needs of the session that it came in on.
@@ -30,20 +32,32 @@ record SessionContext(
         ResentReplacements resent,
         RefusedNameSaver refusedNames) {
     OrderFinder finder() {
-        return new OrderFinder(front, trader);
+        return new OrderFinder(front, trader, checkpoints.senderCompId());
     }
 
     OrderKey ownKey(ApplicationRequest.Change request) {
-        return new OrderKey(
-                trader.name(), request.target().symbol(), request.origin().id());
+        return ownKey(request.origin().id(), request.target());
     }
 
-    /** Lets every session of the trader name the order by a refused replacement's ClOrdID. */
+    OrderKey ownKey(String clOrdId, OrderTarget target) {
+        return new OrderKey(trader.name(), target.symbol(), clOrdId);
+    }
+
+    /**
+     * Lets later sessions name the order by a refused request's ClOrdID.
+     *
+     * @param saved is given a task, which it runs once the refusal has been sent
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void saveRefusedName(OrderKey name, OrderRef order, Runnable saved, Runnable unsaved) {
+    void saveRefusedName(OrderKey name, OrderRef order, Consumer<Runnable> saved, Runnable unsaved) {
+        Runnable told = () -> calls.tasks().session().allRead().thenAccept(read -> {
+            if (read) {
+                refusedNames.save(new RefusedNames.Name(name, order, checkpoints.senderCompId()));
+            }
+        });
         refusedNames
                 .save(new RefusedNames.Name(name, order))
-                .thenAccept(done -> calls.tasks().run(done ? saved : unsaved));
+                .thenAccept(done -> calls.tasks().run(done ? () -> saved.accept(told) : unsaved));
     }
 
     /** A tombstone keeps out all that bears its time, so "unknown order" waits until the trader's next message cannot. */

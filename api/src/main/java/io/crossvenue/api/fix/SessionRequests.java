@@ -54,12 +54,10 @@ final class SessionRequests {
 
     /**
      * A change is refused unread. A cancel right behind it is still taken, and may name it. One of the tasks runs, once
-     * it is known whether a later session may do so too.
+     * it is known whether a later session may do so too. See {@link SessionContext#saveRefusedName}.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void passOver(String id, OrderTarget target, Runnable saved, Runnable unsaved) {
-        OrderKey own = new OrderTarget(target.symbol(), id, null)
-                .key(sessionContext.trader().name());
+    void passOver(OrderKey own, OrderTarget target, Consumer<Runnable> saved, Runnable unsaved) {
         CompletableFuture<Subject> about = trace(target);
         names.give(own, about).run();
         about.thenAccept(subject -> sessionContext.saveRefusedName(own, subject.root(), saved, unsaved));
@@ -109,21 +107,22 @@ final class SessionRequests {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void startReplacement(ApplicationRequest.Replace replace) {
-        OrderKey own = new OrderTarget(
-                        replace.target().symbol(), replace.origin().id(), null)
-                .key(sessionContext.trader().name());
+        OrderKey.checkId("ClOrdID", replace.origin().id());
+        OrderKey own = sessionContext.ownKey(replace);
         ChangeRequest change = received(replace);
         CompletableFuture<Subject> about = trace(replace.target());
         CompletableFuture<ChangeDate> timed = change.timed();
-        requests.take(
-                own.contract(),
-                about,
-                refsOf(own),
-                noted(
-                        replace,
-                        names.give(own, about),
-                        (subject, done) -> timed.thenAccept(
-                                date -> tasks.run(new Replacement(change, replace, date, subject, done)::start))));
+        Runnable named = names.give(own, about);
+        Runnable answered = sessionContext.checkpoints().began(replace.origin().sequence());
+        requests.takeReplacement(own, about, (subject, turn) -> {
+            Runnable done = () -> {
+                named.run();
+                answered.run();
+                turn.done().run();
+            };
+            timed.thenAccept(
+                    date -> tasks.run(new Replacement(change, replace, date, subject, turn.stepAside(), done)::start));
+        });
     }
 
     private void startCancel(ApplicationRequest.Cancel cancel) {

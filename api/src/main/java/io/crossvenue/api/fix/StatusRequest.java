@@ -40,7 +40,8 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                 sessionContext
                                         .answers()
                                         .rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
-                            } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
+                            } else if (refusal.kind() != Refusal.Kind.NOT_FOUND
+                                    && refusal.kind() != Refusal.Kind.INVALID) {
                                 sessionContext
                                         .answers()
                                         .rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());

@@ -8,7 +8,7 @@ import io.crossvenue.core.order.OrderRef;
  * @param named as the request names it, which may be by a request that was refused
  * @param root its first ClOrdID, or else the name to which the session could trace it
  * @param traced false if no leader could say whether {@code root} is another name of some order
- * @param refusedElsewhere another session has or may have refused a replacement of that name, which a new order may have since
+ * @param refusedElsewhere another session has or may have refused a request of that name
  */
 record Subject(OrderRef named, OrderRef root, boolean traced, boolean refusedElsewhere) {
     Subject(OrderRef named, OrderRef root, boolean traced) {

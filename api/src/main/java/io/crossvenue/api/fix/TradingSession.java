@@ -15,6 +15,7 @@ import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
@@ -22,7 +23,7 @@ import java.util.stream.IntStream;
 final class TradingSession implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** Higher, so that a trader who has been told to wait can still cancel. */
-    private static final int REQUESTS_AND_CANCELS_MAX = 10_000;
+    static final int REQUESTS_AND_CANCELS_MAX = 10_000;
     /** Finished orders whose reported states one logon keeps in memory until its replay ends. */
     static final int OPENING_ORDERS_MAX = 20_000;
     /** Far longer than any call takes. */
@@ -160,8 +161,9 @@ final class TradingSession implements Front.StreamListener {
     /** A cancel or replacement is getting a Reject, which waits for nothing. Its ClOrdID still names its order, if both can be read. */
     void rejected(Inbound change) {
         try {
+            OrderTarget target = OrderTarget.read(change, Tag.ORIG_CL_ORD_ID);
             requests.passOver(
-                    change.text(Tag.CL_ORD_ID), OrderTarget.read(change, Tag.ORIG_CL_ORD_ID), () -> {}, () -> {});
+                    sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target, Runnable::run, () -> {});
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
         }
@@ -179,6 +181,7 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     private void refuseAsTooMany(ApplicationRequest request) {
         Origin origin = request.origin();
         String why = requests.unfinished() + " requests of this session await an answer";
@@ -186,20 +189,26 @@ final class TradingSession implements Front.StreamListener {
         Runnable tell = () ->
                 sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
         Runnable leave = () -> tasks.session().end(why + "; connect to another router");
+        // An impossible OrigClOrdID throws here, and must leave the checkpoint free to move on.
+        CompletableFuture<Runnable> due = new CompletableFuture<>();
+        if (request instanceof ApplicationRequest.Replace replace) {
+            requests.passOver(sessionContext.ownKey(replace), replace.target(), due::complete, leave);
+        } else {
+            if (request instanceof ApplicationRequest.Cancel cancel) {
+                requests.passOver(sessionContext.ownKey(cancel), cancel.target(), Runnable::run, () -> {});
+            }
+            due.complete(() -> {});
+        }
+        sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         Runnable answered = checkpoints.began(origin.sequence());
-        Runnable refuse = () -> checkpoints.refuse(
+        due.thenAccept(told -> checkpoints.refuse(
                 origin.sequence(),
                 () -> {
                     tell.run();
+                    told.run();
                     answered.run();
                 },
-                leave);
-        sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
-        if (request instanceof ApplicationRequest.Replace replace) {
-            requests.passOver(origin.id(), replace.target(), refuse, leave);
-        } else {
-            refuse.run();
-        }
+                leave));
     }
 
     private void refuse(ApplicationRequest request, Refusal refusal) {

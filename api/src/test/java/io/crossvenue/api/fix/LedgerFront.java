@@ -75,6 +75,10 @@ final class LedgerFront implements Front {
     List<Integer> outOfReach = List.of();
     boolean down;
     boolean tombstonesFull;
+    boolean historyLost;
+    /** An order that is answered for as lost. */
+    String lostId = "";
+
     boolean amendmentsTooFast;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
@@ -269,6 +273,8 @@ final class LedgerFront implements Front {
                 : ledger.orders().byKey(((OrderRef.ByKey) ref).key());
         if (order == null || !(viewer.operator() || order.key().trader().equals(viewer.name()))) {
             throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+        } else if (order.id().equals(lostId)) {
+            throw new Refusal(Refusal.Kind.FORGOTTEN, "the order is lost");
         }
         return order;
     }
@@ -315,7 +321,9 @@ final class LedgerFront implements Front {
                 throw new Refusal(Refusal.Kind.UNAVAILABLE, "no room");
             } else if (order == null) {
                 apply(new Command.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
-                throw Tombstones.refusal();
+                throw historyLost && terms == null
+                        ? new Refusal(Refusal.Kind.FORGOTTEN, "history was lost")
+                        : Tombstones.refusal();
             }
             return order;
         });
@@ -410,9 +418,9 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
-        return sessionCall(() -> Optional.ofNullable(ledger.refusedNames().orderOf(key)))
-                .thenApply(order -> order.orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "unknown order")));
+    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
+        return sessionCall(() -> Optional.ofNullable(ledger.refusedNames().get(key)))
+                .thenApply(name -> name.orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "unknown order")));
     }
 
     @Override

@@ -111,9 +111,7 @@ class RefusedNameTest extends OneOrderFixture {
     void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession() {
         enterAndReplace();
         alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
-        RawTrader other = bench.connect("alice");
-        other.senderCompId = "alice-2";
-        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        RawTrader other = secondEngine();
         cluster.holdNextChange();
         other.send("D", "11=b|" + BUY_100);
         alice.send("F", "11=x|41=b|55=RAIN|54=1");
@@ -162,5 +160,174 @@ class RefusedNameTest extends OneOrderFixture {
         bench.pass(1);
 
         assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"F, 11=x|41=b|55=RAIN|54=1", "G, 11=x|41=b|" + BUY_100, "H, 11=b|55=RAIN|54=1"})
+    void anotherEnginesRequestForAHeldOrderThatWasGivenARefusedNameSparesTheOldOrder(String type, String fields) {
+        enterAndReplace();
+        RawTrader other = secondEngine();
+        alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
+        String held = RawTrader.frame(alice.body("D", "11=b|" + BUY_100));
+
+        other.send(type, fields);
+        assertThat(other.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
+        alice.write(held);
+        bench.settle();
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
+        assertThat(cluster.all()).hasSize(type.equals("F") ? 1 : 2);
+        assertThat(size()).isEqualTo(200);
+    }
+
+    @Test
+    void anotherEngineMayUseANameWhoseRefusalWasNotRead() {
+        enterAndReplace();
+        alice.stopReading(true);
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        bench.pass(1);
+
+        secondEngine().send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void anAnswerToAnEarlierTestRequestDoesNotShowThatARefusalWasRead() {
+        enterAndReplace();
+        alice.answersTestRequests = false;
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        String asked = alice.all.get(alice.all.size() - 1).get(112);
+        alice.send("G", replace("g2", "41=g0", 500).replace("54=1", "54=2"));
+        alice.send("0", "112=" + asked);
+        RawTrader other = secondEngine();
+
+        other.send("H", "11=g1|55=RAIN|54=1");
+        other.send("H", "11=g2|55=RAIN|54=1");
+
+        assertThat(other.heard(35, 37)).containsExactly("35=j", "35=8 37=K001");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancelThatIsRefusedAsOneTooManyStillNamesItsOrder(boolean inALaterSession) {
+        enterAndReplace();
+        cluster.answers.shut();
+        for (int n = 0; n < TradingSession.REQUESTS_AND_CANCELS_MAX; n++) {
+            alice.queue("F", "11=y" + n + "|41=none|37=K777|55=SNOW|54=1");
+        }
+        alice.send("F", "11=c|41=a|55=RAIN|54=1");
+        bench.pass(1);
+        assertThat(alice.heard(35, 379, 380)).containsExactly("35=j 379=c 380=4");
+        cluster.answers.open();
+        bench.pass(2);
+
+        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=d|41=c|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void aCancelThatFoundNoLeaderNamesItsOrderInTheNextSession() {
+        enterAndReplace();
+        bench.failNext(1, UNAVAILABLE, false);
+        alice.send("F", "11=c|41=a|55=RAIN|54=1");
+        assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
+
+        bench.logOn("alice").send("F", "11=d|41=c|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void aHeldOrderDoesNotOutliveACancelThatNamesItByARefusedReplacement() {
+        String held = RawTrader.frame(alice.body("D", "11=a|" + BUY_100));
+        RawTrader other = secondEngine();
+        cluster.down = true;
+        other.send("G", replace("g1", "41=a", 500));
+        cluster.down = false;
+        other = secondEngine();
+
+        other.send("F", "11=x|41=g1|55=RAIN|54=1");
+        assertThat(other.heard(35, 39)).containsExactly("35=9 39=8");
+        alice.write(held);
+        bench.settle();
+
+        assertThat(cluster.all()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"F, 11=x|41=g1|55=RAIN|54=1", "G, 11=x|41=g1|" + BUY_100, "H, 11=g1|55=RAIN|54=1"})
+    void aLostOrderIsNotCalledUnknownByTheNameOfItsRefusedReplacement(String type, String fields) {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice = bench.logOn("alice", alice.cursor);
+        alice.take();
+        cluster.lostId = "K001";
+
+        alice.send(type, fields);
+
+        assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=0");
+    }
+
+    @Test
+    void afterALossOfHistoryARefusedNameStillServesAndNoNameIsCalledUnknown() {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice.take();
+        cluster.historyLost = true;
+
+        alice.send("F", "11=x|41=other|55=RAIN|54=1");
+        alice.send("F", "11=y|41=g1|55=RAIN|54=1");
+
+        assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=0", "35=8 39=4");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"41=a", "41=g0", "41=g1"})
+    void aRefusalThatWaitsForShard0HoldsUpNoLaterReplacement(String name) {
+        enterAndReplace();
+        cluster.sessionsDown = true;
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice.send("G", replace("g2", name, 10));
+        assertThat(alice.heard(11, 150)).containsExactly("11=g2 150=5");
+
+        cluster.sessionsDown = false;
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 11, 41)).containsExactly("35=9 11=g1 41=g2");
+        assertThat(size()).isEqualTo(10);
+    }
+
+    @Test
+    void butOneWithTheSameClOrdIdWaitsSoThatTheRefusalIsTrueWhenItIsTold() {
+        enterAndReplace();
+        cluster.sessionsDown = true;
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice.send("G", replace("g1", "41=g0", 10));
+        bench.pass(1);
+        cluster.sessionsDown = false;
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1", "35=8 11=g1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancelByARefusedNameNeedsNoRoomForATombstone(boolean inALaterSession) {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        cluster.tombstonesFull = true;
+
+        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    private RawTrader secondEngine() {
+        RawTrader other = bench.connect("alice-2");
+        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        other.take();
+        return other;
     }
 }

@@ -461,6 +461,7 @@ class RequestOrderTest extends OneOrderFixture {
     /** As a stock engine answers a ResendRequest: all but this message is filled as a gap. */
     private void replay(long number, String type, String firstSent, String fields) {
         long next = alice.nextOut;
+        alice.answersTestRequests = false; // An answer would take one of the old numbers.
         alice.nextOut = alice.all.stream()
                 .filter(message -> message.get(35).equals("2"))
                 .mapToLong(message -> Long.parseLong(message.get(7)))
@@ -473,5 +474,6 @@ class RequestOrderTest extends OneOrderFixture {
         alice.send(type, "43=Y|122=" + firstSent + "|" + fields);
         alice.send("4", "43=Y|123=Y|36=" + next);
         alice.nextOut = next;
+        alice.answersTestRequests = true;
     }
 }

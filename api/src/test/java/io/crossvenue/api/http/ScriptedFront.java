@@ -240,7 +240,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
+    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
         throw new UnsupportedOperationException();
     }
 

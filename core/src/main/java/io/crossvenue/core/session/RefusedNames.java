@@ -12,7 +12,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ClOrdIDs of the FIX replacements that were refused last, as part of shard 0's ledger. An engine may go on naming an
+ * The ClOrdIDs of the FIX replacements and cancels that were refused last, as part of shard 0's ledger. An engine may go on naming an
  * order by one, in any session.
  */
 public final class RefusedNames {
@@ -24,8 +24,21 @@ public final class RefusedNames {
 
     private final Map<String, Set<OrderKey>> byTrader = new HashMap<>();
 
-    /** A refused request's own key, and the order that it was for. It is stored. */
-    public record Name(OrderKey key, OrderRef order) {}
+    /**
+     * A refused request's own key, and the order that it was for. It is stored.
+     *
+     * @param readBy the SenderCompID of its engine, once that has read the refusal, and until then ""
+     */
+    public record Name(OrderKey key, OrderRef order, String readBy) {
+        public Name(OrderKey key, OrderRef order) {
+            this(key, order, "");
+        }
+
+        /** A trader who knows of the refusal may give the name to a new order, and only that engine's session would see it. */
+        public boolean serves(String senderCompId) {
+            return readBy.isEmpty() || readBy.equals(senderCompId);
+        }
+    }
 
     public RefusedNames(List<Name> stored) {
         stored.forEach(this::keep);
@@ -35,15 +48,14 @@ public final class RefusedNames {
         return List.copyOf(names.values());
     }
 
-    public @Nullable OrderRef orderOf(OrderKey key) {
-        Name name = names.get(key);
-        return name == null ? null : name.order();
+    public @Nullable Name get(OrderKey key) {
+        return names.get(key);
     }
 
     /** A request that could not be traced may itself have named its order by a refused one. */
     public void add(Name name) {
-        OrderRef root = name.order() instanceof OrderRef.ByKey byKey ? orderOf(byKey.key()) : null;
-        keep(root == null ? name : new Name(name.key(), root));
+        Name earlier = name.order() instanceof OrderRef.ByKey byKey ? get(byKey.key()) : null;
+        keep(earlier == null ? name : new Name(name.key(), earlier.order(), name.readBy()));
     }
 
     private void keep(Name name) {

@@ -188,6 +188,19 @@ class LostHistoryTest {
         assertReadAndCancelGet(new OrderRef.ByKey(key("never sent")), Kind.NOT_FOUND);
     }
 
+    @Test
+    void noClOrdIdIsCalledUnknownAfterALossSinceItMayBeALostReplacements() {
+        List<Storage.Image> backups = backUp();
+        long staleAtMicros = routers.trade("forgotten", 7).createdAtMicros() + 120_000_000;
+        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("g0"), null, staleAtMicros))))
+                .isEqualTo(Kind.NEVER_ENTERED);
+        restore(backups);
+        acceptTheLoss();
+
+        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("g1"), null, staleAtMicros))))
+                .isEqualTo(Kind.FORGOTTEN);
+    }
+
     private void assertReadAndCancelGet(OrderRef ref, Kind kind) {
         for (Routers.Node node : routers.nodes) {
             assertThat(routers.refusal(node.send(front -> front.order(Routers.ANN, ref))))

@@ -47,8 +47,8 @@ class TombstoneTest {
 
     @Test
     void soDoesTheNameOfARefusedReplacement() {
-        OrderRef order = new OrderRef.ByKey(key("a"));
-        routers.ask(front -> front.saveRefusedNames(List.of(new RefusedNames.Name(key("refused"), order))));
+        RefusedNames.Name name = new RefusedNames.Name(key("refused"), new OrderRef.ByKey(key("a")), "engine");
+        routers.ask(front -> front.saveRefusedNames(List.of(name)));
         for (int i = 0; i < 30; i++) {
             routers.trade("fills the log " + i, 1);
         }
@@ -58,9 +58,9 @@ class TombstoneTest {
         }
         routers.awaitReady();
 
-        OrderRef found = routers.result(routers.follower().send(front -> front.orderOfRefusedName(key("refused"))));
-        assertThat(found).isEqualTo(order);
-        assertThat(routers.refusal(routers.follower().send(front -> front.orderOfRefusedName(key("other")))))
+        RefusedNames.Name found = routers.result(routers.follower().send(front -> front.refusedName(key("refused"))));
+        assertThat(found).isEqualTo(name);
+        assertThat(routers.refusal(routers.follower().send(front -> front.refusedName(key("other")))))
                 .isEqualTo(Kind.NOT_FOUND);
     }
 

@@ -6,10 +6,10 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.replication.ReplicaStatus;
 import java.util.List;
 
@@ -64,8 +64,8 @@ public sealed interface Notice {
      */
     record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
 
-    /** The order that a refused FIX replacement was for. */
-    record NameIs(long id, OrderRef order) implements Notice {}
+    /** What a refused FIX request was for. */
+    record NameIs(long id, RefusedNames.Name name) implements Notice {}
 
     /** A FIX session as its last connection left it. */
     record SessionWas(long id, FixSession session) implements Notice {}

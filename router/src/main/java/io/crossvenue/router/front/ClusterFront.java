@@ -246,8 +246,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key) {
-        return map(call(0, "", new Call.ShowRefusedName(key), Notice.NameIs.class), Notice.NameIs::order);
+    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
+        return map(call(0, "", new Call.ShowRefusedName(key), Notice.NameIs.class), Notice.NameIs::name);
     }
 
     @Override

@@ -131,8 +131,8 @@ public interface Front {
 
     CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names);
 
-    /** The order that a refused FIX replacement was for, or else {@code NOT_FOUND}. */
-    CompletableFuture<OrderRef> orderOfRefusedName(OrderKey key);
+    /** What the refused FIX request with this key was for, or else {@code NOT_FOUND}. */
+    CompletableFuture<RefusedNames.Name> refusedName(OrderKey key);
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 

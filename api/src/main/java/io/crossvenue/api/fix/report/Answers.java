@@ -131,7 +131,9 @@ public final class Answers {
                             .number(Tag.CXL_REJ_REASON, UNKNOWN_ORDER_TO_CHANGE)
                             .text(Tag.TEXT, refusal.detail()));
         } else {
-            int reason = refusal.kind() == Refusal.Kind.FORGOTTEN ? NOT_ACCEPTED : NOT_AVAILABLE;
+            int reason = refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.CONFLICT
+                    ? NOT_ACCEPTED
+                    : NOT_AVAILABLE;
             rejectMessage(request.origin(), reason, refusal.detail());
         }
     }

@@ -7,6 +7,7 @@ import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -29,6 +30,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final SessionApplication application;
     private final ResendRequests resendRequests;
     private final ClockProbe clockProbe;
+    private final ClockProbe readProbe;
     private final TraderClock traderClock = new TraderClock();
     private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
@@ -55,7 +57,8 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         this.loop = loop;
         this.clock = clock;
         resendRequests = new ResendRequests(loop, this, () -> inbound);
-        clockProbe = new ClockProbe(loop, this, clock);
+        clockProbe = new ClockProbe("clock:", loop, this, clock);
+        readProbe = new ClockProbe("read:", loop, this, clock);
         this.application = application;
     }
 
@@ -98,6 +101,11 @@ public final class AcceptorSession extends FixLink implements MessageSink {
 
     public ClockProbe clockProbe() {
         return clockProbe;
+    }
+
+    /** Tells whether the engine soon shows that it has read all that has been sent so far. */
+    public CompletableFuture<Boolean> allRead() {
+        return readProbe.answersAnew();
     }
 
     public long nextSequence() {
@@ -342,6 +350,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             switch (message.type()) {
                 case "0" -> {
                     clockProbe.heard(message);
+                    readProbe.heard(message);
                     if (resender.showsRead(message)) {
                         application.read();
                     }

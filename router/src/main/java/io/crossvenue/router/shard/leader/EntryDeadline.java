@@ -79,6 +79,17 @@ public final class EntryDeadline {
         ahead.requireInTime(terms);
     }
 
+    /** No venue can name a lost replacement, so no ClOrdID is called unknown for as long as lost orders are remembered. */
+    void requireNoLostNames() {
+        long lossMicros = term.leader.ahead().history().lastLossMicros();
+        if (lossMicros != 0 && term.wallMicros() - lossMicros <= retentionMicros) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "no order has this ClOrdID now, but the cluster has lost history, in which one may have had it;"
+                            + " ask by the order's OrderID(37)");
+        }
+    }
+
     /** "Never entered" cannot be said of a submit that may have made a lost order which no venue has named. */
     void requireNoLoss(Terms terms) {
         long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();

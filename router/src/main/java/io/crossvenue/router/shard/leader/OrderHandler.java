@@ -117,6 +117,8 @@ public final class OrderHandler {
                 requireNotForgotten(call.key());
                 deadline.check(rejected);
                 deadline.requireNoLoss(rejected);
+            } else {
+                deadline.requireNoLostNames();
             }
             throw Tombstones.refusal();
         });

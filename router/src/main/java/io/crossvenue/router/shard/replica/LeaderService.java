@@ -10,7 +10,7 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
@@ -178,12 +178,12 @@ final class LeaderService {
             tell(caller, new Notice.Saved(id));
         } else if (call instanceof Call.ShowRefusedName show) {
             confirmations.whenConfirmed(() -> {
-                OrderRef order = term.leader.ahead().refusedNames().orderOf(show.key());
+                RefusedNames.Name name = term.leader.ahead().refusedNames().get(show.key());
                 tell(
                         caller,
-                        order == null
+                        name == null
                                 ? new Notice.Refused(id, Kind.NOT_FOUND, "unknown order")
-                                : new Notice.NameIs(id, order));
+                                : new Notice.NameIs(id, name));
             });
         } else if (call instanceof Call.ShowQuote show) {
             orders.quote(caller, show);
