@@ -55,6 +55,21 @@ class NewcomerTest {
         assertThat(cluster.ledger(1).replica.lossWarnings()).noneMatch(each -> each.kind() == LossWarning.Kind.LOSS);
     }
 
+    /** At some of these moments both newcomers are copying from that router. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void norDoesOneThatIsLostWhileTwoNewcomersInherit(int victim) {
+        for (int afterMicros = 0; afterMicros < 6_000; afterMicros += 200) {
+            cluster = running(afterMicros + victim);
+            step(GROWN);
+            cluster.world.runFor(Duration.ofNanos(afterMicros * 1_000L));
+            empty(victim);
+
+            GROWN.forEach(this::awaitReady);
+            cluster.commit(20);
+        }
+    }
+
     @Test
     void theNewcomerHasWhatOnlyTheLeaverAndTheDeadLeaderHad() {
         cluster.host(1).kill();

@@ -40,6 +40,7 @@ public final class Inheritance {
     private final RecoveryRounds rounds;
     private Runnable onLate = () -> {};
     private Loop.Timer patience = () -> {};
+    private int failedCopies;
     private boolean asking;
     private boolean abandoned;
 
@@ -131,7 +132,8 @@ public final class Inheritance {
                 abandon();
                 onInherited.accept(copy.get().with(known));
             } else {
-                beLateIn(0);
+                // Another giver may serve. A recovery would count this replica as a lost disk.
+                beLateIn(++failedCopies < givers.size() ? group.timeoutNs() + ANSWER_WITHIN_NS : 0);
                 group.loop().schedule(group.timeoutNs(), this::ask);
             }
         });
