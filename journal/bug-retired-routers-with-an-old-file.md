@@ -15,6 +15,6 @@ Holding the recovery for an operator, with nothing stored, would have lasted onl
 **What stays, and why.** If no added router can reach them in that second, the restored routers see exactly what they would after a rightful restore of the whole cluster, which must go on with no operator.
 The venues then show the loss, so they start with the kill switch on and refuse the repeats of orders that they lack.
 
-**Tests.** `MoveTest.retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster` and `retiredRoutersThatWentOnUnheardDoNotDrawTheOthersIntoTheirHistory`. `norDoTheyWhileTheAddedRoutersAreDown` is expected to fail.
+**Tests.** `MoveTest.retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster` and `historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, since the notice [could lose orders](bug-added-routers-undo-a-restore.md). `norDoTheyWhileTheAddedRoutersAreDown` is expected to fail.
 
 The extra second moved `HungDiskTest`'s slow write to the start of a segment, which syncs twice. The virtual disk then hung for two minutes where the test assumed one, so the test now waits out both.

@@ -9,6 +9,8 @@ public final class NextStep {
             "stop the routers, restore the newest backup of each data folder, and start them";
     public static final String FREE_THE_DISK = "make room on this router's disk, or repair it";
     public static final String MATCH_RELEASES = "stop the routers of the older release, upgrade them, and start them";
+    public static final String CHOOSE_A_HISTORY =
+            "choose the history to keep, stop all routers of the other, and move their data folders aside";
     private static final String NEXT = ". Next: ";
     private static final String ACCEPT_LOSS = " --accept-loss";
 

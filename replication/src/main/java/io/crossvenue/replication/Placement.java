@@ -10,16 +10,38 @@ import java.util.stream.Stream;
  * The cluster's routers, and where each shard's replicas are. Shard 0's log decides each version, and every router keeps
  * the newest that it has heard of.
  *
- * @param version 0 for the placement that follows from the configuration
  * @param routers by number
  */
-public record Placement(long version, List<Member> routers, List<ShardPlacement> shards) {
+public record Placement(Lineage lineage, List<Member> routers, List<ShardPlacement> shards) {
     /**
      * A router.
      *
      * @param url where traders reach it; empty for one that the cluster was made with
      */
     public record Member(Address peer, String url, boolean retired) {}
+
+    public Placement(long version, List<Member> routers, List<ShardPlacement> shards) {
+        this(Lineage.of(version), routers, shards);
+    }
+
+    /** 0 for the placement that follows from the configuration. */
+    public long version() {
+        return lineage.last();
+    }
+
+    /** Whether the two differ by a move, and the other's history has gone on without some version of this one. */
+    public boolean isPassedOverBy(Placement other) {
+        return !epochs().equals(other.epochs()) && lineage.isPassedOverBy(other.lineage);
+    }
+
+    /** Whether both have gone on since a restore parted them. One that ended before the other began was only given up. */
+    public boolean rivals(Placement other) {
+        return isPassedOverBy(other) && other.isPassedOverBy(this);
+    }
+
+    private List<Long> epochs() {
+        return shards.stream().map(ShardPlacement::epoch).toList();
+    }
 
     /** The routers that are not retired. */
     public List<Integer> active() {
@@ -47,7 +69,7 @@ public record Placement(long version, List<Member> routers, List<ShardPlacement>
 
     /** The clock keeps a cluster that was restored from backups from using a version twice. */
     public long nextVersion(long wallMicros) {
-        return Math.max(version + 1, wallMicros / 1_000);
+        return Math.max(version() + 1, wallMicros / 1_000);
     }
 
     public ShardPlacement shard(int shard) {
@@ -70,7 +92,7 @@ public record Placement(long version, List<Member> routers, List<ShardPlacement>
     public Placement with(int shard, ShardPlacement changed) {
         List<ShardPlacement> all = new ArrayList<>(shards);
         all.set(shard, changed);
-        return new Placement(version, routers, List.copyOf(all));
+        return new Placement(lineage, routers, List.copyOf(all));
     }
 
     public static List<Integer> without(List<Integer> routers, int router) {

@@ -14,6 +14,7 @@ import io.crossvenue.virtual.World;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -139,6 +140,11 @@ public final class Cluster {
         machines.set(router, world.machine("n" + router + "-" + runs.size()));
     }
 
+    /** From its next start, the router's configuration has today's machines. */
+    void listAllMachinesAt(int router) {
+        configurations.remove(machine(router));
+    }
+
     public Membership membership(int router, Machine on) {
         List<Address> known = configurations.computeIfAbsent(
                 on,
@@ -163,7 +169,7 @@ public final class Cluster {
             @Override
             void applied(long count, long hash) {}
         };
-        current.put(router, startOn(router, machine(router), List.of(lenient)));
+        current.put(router, startOn(router, machine(router), Collections.nCopies(referees.size(), lenient)));
     }
 
     /** An operator vouches, once the router has had time to begin its recovery. */

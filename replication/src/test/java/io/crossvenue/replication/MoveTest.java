@@ -26,6 +26,7 @@ import org.opentest4j.MultipleFailuresError;
 /** One shard begins on routers 0, 1 and 2 of five. Each test takes a step by hand. */
 class MoveTest {
     private static final List<Integer> FOUNDERS = List.of(0, 1, 2);
+    private static final List<Integer> ADDED = List.of(3, 4, 5);
 
     private final Cluster cluster =
             new Cluster(1, 5, 1, 3, Cluster.SMALL).startAll().commit(50).warm();
@@ -307,65 +308,156 @@ class MoveTest {
         assertSoftly(promise -> promise.assertThat(grown.leaders(0)).isEmpty());
     }
 
-    @Test
-    void retiredRoutersThatWentOnUnheardDoNotDrawTheOthersIntoTheirHistory() {
+    /** Nothing says which restore was meant, so each side may be the one to keep, whichever was the last to start. */
+    @ParameterizedTest
+    @CsvSource({
+        "false,false,false", "false,false,true", "false,true,false", "false,true,true",
+        "true,false,false", "true,false,true", "true,true,false", "true,true,true"
+    })
+    void historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne(boolean newFile, boolean powerCut, boolean keepAdded) {
         Cluster grown = grownAwayFromRestoredRouters();
-        List<Integer> added = List.of(3, 4, 5);
-        added.forEach(router -> grown.machine(router).powerOff());
+        ADDED.forEach(router -> grown.machine(router).powerOff());
+        if (newFile) {
+            FOUNDERS.forEach(grown::listAllMachinesAt);
+        }
         FOUNDERS.forEach(grown::startOnItsOwnHistory);
-        grown.warm();
+        if (newFile) {
+            ADDED.forEach(router -> grown.vouch(0, router));
+        }
+        long restored = commitAmong(grown, FOUNDERS);
+        // With a file that lists them, running routers tell the added ones of the restore before those can go on.
+        boolean addedStartAlone = powerCut || newFile;
+        if (addedStartAlone) {
+            FOUNDERS.forEach(router -> stop(grown, router, powerCut));
+        }
+        ADDED.forEach(grown::start);
+        long added = addedStartAlone ? commitAmong(grown, ADDED) : 70;
+        if (addedStartAlone) {
+            FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        }
+        grown.warm().warm();
 
-        added.forEach(grown::start);
-        grown.warm();
-
-        assertThat(grown.run(3).replication.peers().placement().get().replicasOf(0))
-                .isEqualTo(added);
-        assertThat(grown.status(3).ready()).isTrue();
+        assertThat(grown.leaders(0)).isEmpty();
+        for (List<Integer> side : List.of(FOUNDERS, ADDED)) {
+            for (int router : side) {
+                assertThat(grown.run(router)
+                                .replication
+                                .peers()
+                                .placement()
+                                .get()
+                                .replicasOf(0))
+                        .isEqualTo(side);
+                assertThat(grown.status(router).waitingFor()).endsWith(NextStep.CHOOSE_A_HISTORY);
+            }
+        }
+        (keepAdded ? FOUNDERS : ADDED).forEach(router -> grown.machine(router).powerOff());
+        grown.warm().warm();
+        if (newFile && !keepAdded) {
+            ADDED.forEach(router -> grown.vouch(0, router));
+        }
+        assertThat(commitAmong(grown, keepAdded ? ADDED : FOUNDERS))
+                .isGreaterThanOrEqualTo(10 + (keepAdded ? added : restored));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A placement does not say which history it descends from",
-            withExceptions = MultipleFailuresError.class)
-    void addedRoutersThatMissedARestoreDoNotTakeTheShardFromIt() {
+    void soDoTheyIfTheAddedRoutersWereOnlyStopped() {
         Cluster grown = grownAwayFromRestoredRouters();
-        IntStream.range(3, 6).forEach(router -> grown.machine(router).powerOff());
+        ADDED.forEach(router -> grown.host(router).kill());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        commitAmong(grown, FOUNDERS);
+
+        ADDED.forEach(grown::start);
+        grown.warm().warm();
+
+        assertThat(IntStream.range(0, 6).mapToObj(grown::status))
+                .allMatch(status -> status.waitingFor().endsWith(NextStep.CHOOSE_A_HISTORY));
+    }
+
+    /** They hold only shard 1, so they can decide no placement that would show that they have gone on. */
+    @Test
+    void addedRoutersWithoutShard0StopWhenTheyHearOfARestore() {
+        Cluster grown =
+                new Cluster(1, 3, 2, 3, Cluster.SMALL).startAll().commit(50).warm();
+        List<Storage.Image> backups = backUpAndMoveToAddedRouters(grown, 1);
+        ADDED.forEach(router -> grown.host(router).kill());
+        restore(grown, backups);
         FOUNDERS.forEach(grown::startOnItsOwnHistory);
         grown.warm();
 
-        IntStream.range(3, 6).forEach(grown::start);
+        ADDED.forEach(grown::start);
         grown.warm();
 
-        assertSoftly(promise -> promise.assertThat(
-                        grown.run(0).replication.peers().placement().get().replicasOf(0))
-                .isEqualTo(FOUNDERS));
+        assertThat(grown.leaders(1)).hasSize(1);
+        assertThat(grown.leader(1)).isIn(FOUNDERS);
+        assertThat(ADDED.stream().flatMap(router -> grown.statuses(router).stream()))
+                .hasSize(3)
+                .allMatch(status -> status.waitingFor().endsWith(NextStep.CHOOSE_A_HISTORY));
+    }
+
+    @Test
+    void oneAddedRouterThatMissedARestoreStopsNothing() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        grown.start(5);
+
+        assertThat(grown.world.runUntil(() -> grown.leaders(0).isEmpty(), Duration.ofSeconds(10)))
+                .isFalse();
+    }
+
+    private static void stop(Cluster cluster, int router, boolean powerCut) {
+        if (powerCut) {
+            cluster.machine(router).powerOff();
+        } else {
+            cluster.host(router).kill();
+        }
+    }
+
+    /** Commits ten entries, and returns how many that history has. */
+    private static long commitAmong(Cluster cluster, List<Integer> routers) {
+        cluster.await(() -> routers.contains(cluster.leader(0)));
+        HashChain leader = cluster.warm().ledger(cluster.leader());
+        IntStream.range(0, 10).forEach(entry -> leader.propose(40));
+        cluster.warm();
+        return leader.count;
     }
 
     private static Cluster grownAwayFromRestoredRouters() {
         Cluster grown = Cluster.running(3).warm();
-        List<Integer> first = FOUNDERS;
-        List<Storage.Image> backups = first.stream()
+        List<Storage.Image> backups = backUpAndMoveToAddedRouters(grown, 0);
+        FOUNDERS.forEach(router -> change(grown, 3, now -> PlacementPlanner.retire(now, router)));
+        restore(grown, backups);
+        grown.commit(20).warm();
+        return grown;
+    }
+
+    private static List<Storage.Image> backUpAndMoveToAddedRouters(Cluster grown, int shard) {
+        List<Storage.Image> backups = FOUNDERS.stream()
                 .map(router -> grown.machine(router).disk().copy())
                 .toList();
-        first.forEach(router -> grown.addMachine());
+        FOUNDERS.forEach(router -> grown.addMachine());
         SortedMap<Integer, Placement.Member> added = new TreeMap<>();
         List<Address> addresses = grown.membership(3, grown.machine(3)).routers();
-        IntStream.range(3, 6)
-                .forEach(router -> added.put(router, new Placement.Member(addresses.get(router), "", false)));
+        ADDED.forEach(router -> added.put(router, new Placement.Member(addresses.get(router), "", false)));
         change(grown, 0, now -> PlacementPlanner.add(now, added, router -> true));
-        added.keySet().forEach(grown::start);
-        for (int leaver : first) {
-            List<Integer> next =
-                    first.stream().map(rank -> rank <= leaver ? rank + 3 : rank).toList();
-            change(grown, leaver, now -> now.with(0, new ShardPlacement(leaver + 1, next, List.of(), next, 3)));
-            grown.await(() ->
-                    grown.ledger(leaver + 3) != null && grown.status(leaver + 3).ready());
+        ADDED.forEach(grown::start);
+        for (int leaver : FOUNDERS) {
+            List<Integer> next = FOUNDERS.stream()
+                    .map(rank -> rank <= leaver ? rank + 3 : rank)
+                    .toList();
+            change(grown, leaver, now -> now.with(shard, new ShardPlacement(leaver + 1, next, List.of(), next, 3)));
+            grown.await(() -> grown.statuses(leaver + 3).stream().allMatch(ReplicaStatus::ready));
         }
-        first.forEach(router -> change(grown, 3, now -> PlacementPlanner.retire(now, router)));
-        first.forEach(router -> grown.machine(router).powerOff());
-        grown.commit(20).warm();
-        first.forEach(router -> grown.machine(router).disk().restore(backups.get(router)));
-        return grown;
+        return backups;
+    }
+
+    private static void restore(Cluster grown, List<Storage.Image> backups) {
+        for (int router : FOUNDERS) {
+            grown.machine(router).powerOff();
+            grown.machine(router).disk().restore(backups.get(router));
+        }
     }
 
     private static void change(Cluster cluster, int at, UnaryOperator<Placement> command) {

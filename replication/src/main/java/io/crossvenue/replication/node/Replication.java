@@ -87,7 +87,8 @@ public final class Replication implements AutoCloseable {
         Loop portLoop = host.newLoop("peers");
         diskWorker = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
-        keeper = new PlacementKeeper(portLoop, port, membership.self(), this::write);
+        keeper = new PlacementKeeper(
+                portLoop, port, membership.self(), this::write, () -> replicas.forEach(ShardReplica::heedRivals));
         try {
             // An operator may just have copied the folder here, and a vote must not rest on the page cache.
             host.disk().syncTree(dataDir);
@@ -214,6 +215,7 @@ public final class Replication implements AutoCloseable {
                 new ReplicaGroup(
                         host, loop, membership, shard, port.placement().get().shard(shard), options),
                 port,
+                keeper.rivals(),
                 new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
                 new Witness(host.memory(), witnessDir, identity, membership.self(), shard),
                 machine,

@@ -18,6 +18,7 @@ import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
+import io.crossvenue.replication.placement.Rivals;
 import io.crossvenue.replication.raft.PreferredLeader;
 import io.crossvenue.replication.raft.RaftReplica;
 import io.crossvenue.replication.recovery.Bequest;
@@ -46,6 +47,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private final ReplicaGroup group;
     private final PeerPort port;
+    private final Rivals rivals;
     private final LogFolder folder;
     private final Witness witness;
     private final StateMachine machine;
@@ -70,6 +72,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     ShardReplica(
             ReplicaGroup group,
             PeerPort port,
+            Rivals rivals,
             LogFolder folder,
             Witness witness,
             StateMachine machine,
@@ -77,6 +80,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.cold = cold;
         this.group = group;
         this.port = port;
+        this.rivals = rivals;
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
@@ -117,11 +121,29 @@ final class ShardReplica implements Replica, AutoCloseable {
                 }
             });
         } else if (log == null) {
-            attempt.incrementAndGet();
-            giveUpJoining();
-            group.loop().execute(ifCurrent(this::load));
+            loadAfresh();
         }
         group.place(newer);
+    }
+
+    /** Stops the replica for as long as there are {@link Rivals}. Any thread may call it. */
+    void heedRivals() {
+        group.loop().execute(() -> {
+            if (rivals.waitingFor(group.shard()).isEmpty()) {
+                return;
+            }
+            if (raft != null) {
+                startAgain("other routers have gone on with another history", () -> {});
+            } else if (log == null && group.rank() >= 0) {
+                loadAfresh();
+            }
+        });
+    }
+
+    private void loadAfresh() {
+        attempt.incrementAndGet();
+        giveUpJoining();
+        group.loop().execute(ifCurrent(this::load));
     }
 
     private void giveUpJoining() {
@@ -164,6 +186,12 @@ final class ShardReplica implements Replica, AutoCloseable {
             group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
             waitingFor = "nothing; it has moved to another router";
             machine.restore(new byte[0]);
+            return;
+        }
+        Optional<String> choice = rivals.waitingFor(group.shard());
+        if (choice.isPresent()) {
+            waitingFor = choice.get();
+            group.loop().schedule(group.timeoutNs(), ifCurrent(this::load));
             return;
         }
         waitingFor = "its log to be read";

@@ -39,6 +39,7 @@ public final class PeerPort implements Peers {
     private final Map<Integer, Integer> presencesOf = new ConcurrentHashMap<>();
     private Consumer<Link> onPresenceOpened = link -> {};
     private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
+    private BiConsumer<Integer, byte[]> onNoticeAnswered = (router, frame) -> {};
 
     /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
     public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
@@ -53,12 +54,15 @@ public final class PeerPort implements Peers {
     /** Binds the port. Call it from outside any loop. */
     public void open() {
         serve(PRESENCE, portLoop, () -> new Presence(1));
-        serve(PlacementNotices.SERVICE, portLoop, () -> new PlacementNotices.Receiver(onPresenceFrame));
+        serve(
+                PlacementNotices.SERVICE,
+                portLoop,
+                () -> new PlacementNotices.Receiver(onPresenceOpened, onPresenceFrame));
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
         portLoop.execute(new PlacementNotices(
-                host, portLoop, network, membership, directory, placement, onPresenceOpened)::start);
+                host, portLoop, network, membership, directory, placement, onPresenceOpened, onNoticeAnswered)::start);
     }
 
     /** A router that is in the configuration may have been added since this one last heard. */
@@ -71,8 +75,10 @@ public final class PeerPort implements Peers {
                 .toList();
     }
 
-    /** Hears the presence links, on the port's loop. Call it before {@link #open}. */
-    public void onPresence(Consumer<Link> opened, BiConsumer<Integer, byte[]> received) {
+    /** Hears the presence links and the answers to {@link PlacementNotices}, on the port's loop. Call it before {@link #open}. */
+    public void onPresence(
+            Consumer<Link> opened, BiConsumer<Integer, byte[]> received, BiConsumer<Integer, byte[]> noticeAnswered) {
+        onNoticeAnswered = noticeAnswered;
         onPresenceOpened = opened;
         onPresenceFrame = received;
     }

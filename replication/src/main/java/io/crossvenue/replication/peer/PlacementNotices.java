@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A router that was added keeps sending its placement to the earlier ones that have not linked to it, retired ones too.
  * If those were restored with a file from before the growth, nothing else tells them that their shards have left.
- * A notice goes one way only: routers that have gone on regardless must not draw the others into their history.
+ * They answer with their own, which is only compared: routers that have gone on regardless must not draw the others into
+ * their history.
  */
 public final class PlacementNotices {
     static final String SERVICE = "replication/notice";
@@ -30,6 +31,7 @@ public final class PlacementNotices {
     private final Directory directory;
     private final CurrentPlacement placement;
     private final Consumer<Link> tell;
+    private final BiConsumer<Integer, byte[]> onAnswer;
 
     /** @param tell sends the placement */
     PlacementNotices(
@@ -39,7 +41,8 @@ public final class PlacementNotices {
             Membership membership,
             Directory directory,
             CurrentPlacement placement,
-            Consumer<Link> tell) {
+            Consumer<Link> tell,
+            BiConsumer<Integer, byte[]> onAnswer) {
         this.host = host;
         this.loop = loop;
         this.network = network;
@@ -47,6 +50,7 @@ public final class PlacementNotices {
         this.directory = directory;
         this.placement = placement;
         this.tell = tell;
+        this.onAnswer = onAnswer;
     }
 
     /** Call it on the loop. An attempt that hangs, at a machine that is still off, does not hold up the next. */
@@ -69,6 +73,7 @@ public final class PlacementNotices {
     private final class Sender implements Link.Handler {
         private final int router;
         private @Nullable Link link;
+        private boolean told;
 
         Sender(int router) {
             this.router = router;
@@ -83,8 +88,12 @@ public final class PlacementNotices {
         @Override
         public void received(byte[] frame) {
             Link open = Objects.requireNonNull(link);
-            if (HelloReply.decode(frame).accepts()) {
+            if (told) {
+                onAnswer.accept(router, frame);
+            } else if (HelloReply.decode(frame).accepts()) {
+                told = true;
                 tell.accept(open);
+                return;
             }
             open.close();
         }
@@ -93,18 +102,21 @@ public final class PlacementNotices {
         public void closed() {}
     }
 
-    /** The end that listens, and says nothing. */
+    /** The end that is dialled. */
     static final class Receiver implements Link.Handler {
+        private final Consumer<Link> answer;
         private final BiConsumer<Integer, byte[]> onFrame;
         private int router;
 
-        Receiver(BiConsumer<Integer, byte[]> onFrame) {
+        Receiver(Consumer<Link> answer, BiConsumer<Integer, byte[]> onFrame) {
+            this.answer = answer;
             this.onFrame = onFrame;
         }
 
         @Override
         public void opened(Link link) {
             router = link.router();
+            answer.accept(link);
         }
 
         @Override

@@ -1,6 +1,7 @@
 package io.crossvenue.replication.placement;
 
 import io.crossvenue.platform.Address;
+import io.crossvenue.replication.Lineage;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.format.BinaryFields;
@@ -20,7 +21,9 @@ public final class PlacementFormat {
     public record Revision(long base, Placement placement) {
         /** @param changed still has the version from which it was made */
         static Revision of(Placement changed, long version) {
-            return new Revision(changed.version(), new Placement(version, changed.routers(), changed.shards()));
+            return new Revision(
+                    changed.version(),
+                    new Placement(changed.lineage().then(version), changed.routers(), changed.shards()));
         }
     }
 
@@ -33,7 +36,7 @@ public final class PlacementFormat {
     static byte[] encode(Revision revision) {
         Placement placement = revision.placement();
         int items = 1 + placement.routers().size() + placement.shards().size();
-        return SEAL.wrap(items * ITEM_BYTES_MAX, to -> {
+        return SEAL.wrap(items * ITEM_BYTES_MAX + Lineage.VERSIONS_MAX * Long.BYTES, to -> {
             to.putLong(revision.base())
                     .putLong(placement.version())
                     .putInt(placement.routers().size());
@@ -51,6 +54,8 @@ public final class PlacementFormat {
                 }
                 to.putInt(shard.firstChoice());
             }
+            to.putInt(placement.lineage().versions().size());
+            placement.lineage().versions().forEach(to::putLong);
         });
     }
 
@@ -72,17 +77,19 @@ public final class PlacementFormat {
             BinaryFields.require(number < routers.size(), "a replica is on an unknown router");
             return number;
         };
-        return new Placement(
-                version,
-                routers,
-                list(
-                        from,
-                        () -> new ShardPlacement(
-                                BinaryFields.naturalLong(from),
-                                list(from, router),
-                                list(from, router),
-                                list(from, router),
-                                router.get())));
+        List<ShardPlacement> shards = list(
+                from,
+                () -> new ShardPlacement(
+                        BinaryFields.naturalLong(from),
+                        list(from, router),
+                        list(from, router),
+                        list(from, router),
+                        router.get()));
+        // Releases before 0.4.0 stored no lineage.
+        List<Long> versions = from.hasRemaining() ? list(from, from::getLong) : List.of(version);
+        BinaryFields.require(
+                !versions.isEmpty() && versions.get(versions.size() - 1) == version, "the lineage is another's");
+        return new Placement(new Lineage(versions), routers, shards);
     }
 
     private static <T> List<T> list(ByteBuffer from, Supplier<T> item) {

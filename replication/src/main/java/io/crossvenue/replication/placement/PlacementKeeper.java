@@ -5,6 +5,7 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.format.FormatException;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.placement.PlacementFormat.Revision;
@@ -42,9 +43,10 @@ public final class PlacementKeeper {
     private final int self;
     private final BiConsumer<Placement, Runnable> store;
     private final Map<List<Integer>, Heard> reports = new HashMap<>();
+    private final Rivals rivals;
     private volatile Consumer<Revision> proposer = revision -> {};
     private volatile LongSupplier clock;
-    private long newestHeard;
+    private @Nullable Placement newestHeard;
     private boolean stepPlanned;
 
     private record Heard(MoveReport report, long atNs) {}
@@ -55,14 +57,21 @@ public final class PlacementKeeper {
     /**
      * @param loop the peer port's
      * @param store syncs a placement, and then runs the task on that loop
+     * @param onRivals told when the {@link #rivals} have changed
      */
-    public PlacementKeeper(Loop loop, PeerPort port, int self, BiConsumer<Placement, Runnable> store) {
+    public PlacementKeeper(
+            Loop loop, PeerPort port, int self, BiConsumer<Placement, Runnable> store, Runnable onRivals) {
         this.loop = loop;
         this.port = port;
         this.self = self;
         this.store = store;
         clock = loop::wallMicros;
-        port.onPresence(this::greet, this::received);
+        rivals = new Rivals(loop, this::newest, port::hears, onRivals);
+        port.onPresence(this::greet, this::received, this::compare);
+    }
+
+    public Rivals rivals() {
+        return rivals;
     }
 
     /**
@@ -149,14 +158,34 @@ public final class PlacementKeeper {
             heard(router, BinaryFields.parse(ByteBuffer.wrap(frame), MoveReport::read));
             return;
         }
-        BinaryFields.require(
-                revision.placement().shards().size() == current().shards().size(), "the number of shards is wrong");
-        if (revision.base() == revision.placement().version()) {
-            port.toldPlacement(router, revision.base());
-            hear(revision.placement());
-        } else {
+        Placement theirs = checked(revision);
+        boolean isRival = theirs.rivals(newest());
+        if (revision.base() == theirs.version()) {
+            if (!isRival) {
+                port.toldPlacement(router, revision.base());
+                hear(theirs);
+            }
+            rivals.told(router, theirs);
+        } else if (!isRival) {
             proposer.accept(revision);
         }
+    }
+
+    /** If a restore has passed over this history, a leader shows that it goes on too. */
+    private void compare(int router, byte[] frame) {
+        Placement theirs = checked(PlacementFormat.next(ByteBuffer.wrap(frame)));
+        rivals.told(router, theirs);
+        if (newest().isPassedOverBy(theirs) && !theirs.rivals(newest())) {
+            proposer.accept(Revision.of(current(), nextVersion()));
+        }
+    }
+
+    private Placement checked(@Nullable Revision revision) {
+        if (revision == null
+                || revision.placement().shards().size() != current().shards().size()) {
+            throw new FormatException("that is no placement of this cluster's shards");
+        }
+        return revision.placement();
     }
 
     private void heard(int router, MoveReport report) {
@@ -175,8 +204,9 @@ public final class PlacementKeeper {
     }
 
     private void hear(Placement decided) {
-        if (decided.version() > Math.max(newestHeard, current().version())) {
-            newestHeard = decided.version();
+        if (decided.version() > newest().version()) {
+            newestHeard = decided;
+            rivals.check();
             store.accept(decided, () -> adopt(decided));
         }
     }
@@ -208,6 +238,11 @@ public final class PlacementKeeper {
     private @Nullable MoveReport reportOf(int shard, int router) {
         Heard heard = reports.get(List.of(shard, router));
         return heard == null || loop.nowNs() - heard.atNs > REPORT_LASTS_NS ? null : heard.report;
+    }
+
+    /** It may not be on the disk yet. */
+    private Placement newest() {
+        return newestHeard != null && newestHeard.version() > current().version() ? newestHeard : current();
     }
 
     private Placement current() {

@@ -175,7 +175,7 @@ public final class PlacementPlanner {
             passed = active().stream().anyMatch(router -> passALead(router, leadsOf(router) - 2, new HashSet<>()));
         }
         return new Placement(
-                before.version(),
+                before.lineage(),
                 List.copyOf(routers),
                 shards().stream().map(this::placed).toList());
     }
