@@ -34,7 +34,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
 
     private void send(OrderRef target) {
         if (!reporter().expectCancel(target, message)) {
-            done.run();
+            afterReports(target, done);
             return;
         }
         SessionContext context = request.sessionContext();
@@ -48,23 +48,26 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                         message.origin().resent(),
                         accepted -> {
                             reporter().cancelSaved(target, message, accepted.order());
-                            done.run();
+                            afterReports(target, done);
                         },
-                        (refusal, inDoubt) -> {
-                            if (!reporter().dropCancel(target, message)) {
-                                done.run();
-                            } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
-                                lookUp();
-                            } else {
-                                context.answers()
-                                        .rejectChange(
-                                                message,
-                                                context.reportedOrders().get(target),
-                                                refusal);
-                                keepName(refusal);
-                                done.run();
-                            }
-                        });
+                        (refusal, inDoubt) -> afterReports(target, () -> refused(target, refusal)));
+    }
+
+    private void refused(OrderRef target, Refusal refusal) {
+        SessionContext context = request.sessionContext();
+        if (!reporter().dropCancel(target, message)) {
+            done.run();
+        } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
+            lookUp();
+        } else {
+            context.answers().rejectChange(message, context.reportedOrders().get(target), refusal);
+            keepName(refusal);
+            done.run();
+        }
+    }
+
+    private void afterReports(OrderRef target, Runnable task) {
+        reporter().afterReports(request.sessionContext().reportedOrders().get(target), task);
     }
 
     /** A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. */

@@ -80,10 +80,10 @@ record ChangeRequest(
 
     /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */
     void refuse(@Nullable ReportedOrder reported, Refusal refusal, Runnable done, @Nullable Runnable unsaved) {
-        Runnable tell = () -> {
+        Runnable tell = () -> sessionContext.reporter().afterReports(reported, () -> {
             sessionContext.answers().rejectChange(message, reported, refusal);
             done.run();
-        };
+        });
         sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved == null ? tell : unsaved);
     }
 }

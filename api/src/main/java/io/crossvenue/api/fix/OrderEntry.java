@@ -218,6 +218,10 @@ final class OrderEntry {
         ReportedOrder reported = noCheckpoint
                 ? sessionContext.reporter().retold(order)
                 : sessionContext.reporter().answered(order);
+        sessionContext.reporter().afterReports(reported, () -> answerRepeat(order, reported, whyNot));
+    }
+
+    private void answerRepeat(Order order, ReportedOrder reported, String whyNot) {
         if (!origin.resent() && !message.equals(order.submitted().options().fix())) {
             sessionContext.host().count(FixEvent.CLIENT_ID_REUSED);
             sessionContext.answers().rejectDuplicate(request, reported);

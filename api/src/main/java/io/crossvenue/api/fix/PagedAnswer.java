@@ -52,6 +52,10 @@ final class PagedAnswer {
 
     /** One order can have more reports than a session may leave unread. */
     private void sendAllButTheNewest(Runnable then) {
+        if (!sessionContext.reporter().unsent().isEmpty()) {
+            sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> sendAllButTheNewest(then));
+            return;
+        }
         for (int sent = 0; unsent.size() > 1; sent++) {
             boolean crowded = sessionContext.sink().crowded();
             if (crowded || sent == SLICE) {

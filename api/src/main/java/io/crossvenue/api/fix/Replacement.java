@@ -99,11 +99,13 @@ final class Replacement {
     }
 
     private void saved(Order order, boolean changed) {
-        ReportedOrder told = sessionContext.reporter().answered(order);
-        if (!changed) {
-            sessionContext.answers().status(told);
-        }
-        done.run();
+        stepAside.run();
+        sessionContext.answer(order, told -> {
+            if (!changed) {
+                sessionContext.answers().status(told);
+            }
+            done.run();
+        });
     }
 
     /** A tombstone is kept only until the copies that it keeps out have lapsed. */

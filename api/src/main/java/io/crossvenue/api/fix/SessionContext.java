@@ -1,12 +1,14 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.report.Answers;
+import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.session.RefusedNames;
@@ -58,6 +60,12 @@ record SessionContext(
         refusedNames
                 .save(new RefusedNames.Name(name, order))
                 .thenAccept(done -> calls.tasks().run(done ? () -> saved.accept(told) : unsaved));
+    }
+
+    /** Tells all that is new in this state of an order, and then runs the answer about it. */
+    void answer(Order order, Consumer<ReportedOrder> answer) {
+        ReportedOrder reported = reporter.answered(order);
+        reporter.afterReports(reported, () -> answer.accept(reported));
     }
 
     /** A tombstone keeps out all that bears its time, so "unknown order" waits until the trader's next message cannot. */

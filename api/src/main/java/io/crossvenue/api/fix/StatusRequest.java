@@ -26,15 +26,12 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                 .calls()
                 .call(
                         () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
-                        order -> {
+                        order -> sessionContext.answer(order, reported -> {
                             sessionContext
                                     .answers()
-                                    .status(
-                                            sessionContext.reporter().answered(order),
-                                            request.origin().id(),
-                                            reference(request));
+                                    .status(reported, request.origin().id(), reference(request));
                             done.run();
-                        },
+                        }),
                         refusal -> sessionContext.afterTradersTick(() -> {
                             if (ClusterRequests.passing(refusal)) {
                                 sessionContext

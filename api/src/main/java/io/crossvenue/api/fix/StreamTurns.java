@@ -1,6 +1,6 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.report.Reporter;
+import io.crossvenue.api.fix.report.UnsentReports;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -13,13 +13,18 @@ final class StreamTurns {
     private static final int SLICE = 200;
 
     private final SessionTasks tasks;
-    private final Reporter reporter;
+    private final UnsentReports unsent;
     private final Deque<Runnable> waiting = new ArrayDeque<>();
     private boolean behind;
 
-    StreamTurns(SessionTasks tasks, Reporter reporter) {
+    StreamTurns(SessionTasks tasks, UnsentReports unsent) {
         this.tasks = tasks;
-        this.reporter = reporter;
+        this.unsent = unsent;
+        unsent.onWaiting(() -> {
+            if (!behind) {
+                goOnIfBehind(0);
+            }
+        });
     }
 
     /** Whether the stream should fetch no more for now. */
@@ -31,7 +36,6 @@ final class StreamTurns {
     void take(Runnable task) {
         if (!behind) {
             tasks.run(task);
-            goOnIfBehind(0);
         } else if (waiting.size() < WAITING_MAX) {
             waiting.add(task);
         } else {
@@ -43,8 +47,8 @@ final class StreamTurns {
         for (int step = 0;
                 step < SLICE && tasks.session().active() && !tasks.session().crowded();
                 step++) {
-            if (reporter.hasUnsent()) {
-                reporter.sendNext();
+            if (!unsent.isEmpty()) {
+                unsent.sendNext();
             } else if (!waiting.isEmpty()) {
                 waiting.remove().run();
             }
@@ -53,7 +57,7 @@ final class StreamTurns {
     }
 
     private void goOnIfBehind(long afterNs) {
-        behind = reporter.hasUnsent() || !waiting.isEmpty();
+        behind = !unsent.isEmpty() || !waiting.isEmpty();
         if (behind) {
             tasks.later(afterNs, this::slice);
         }

@@ -65,7 +65,7 @@ final class TradingSession implements Front.StreamListener {
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
         ReportedOrders reportedOrders = new ReportedOrders();
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
-        turns = new StreamTurns(tasks, reporter);
+        turns = new StreamTurns(tasks, reporter.unsent());
         sessionContext = new SessionContext(
                 new Trader(trader.name(), false, List.of(), trader.limits()),
                 tasks.host(),

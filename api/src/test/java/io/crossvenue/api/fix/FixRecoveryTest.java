@@ -245,6 +245,50 @@ class FixRecoveryTest {
         });
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "H, 11=long|55=RAIN|54=1, 35=8 150=I",
+        "AF, 584=m|585=7, 35=8 150=I",
+        "AD, 568=t|569=0|11=long, 35=AE 150=F",
+        "F, 11=x|41=long|55=RAIN|54=1, 35=8 150=6",
+        "F, 11=x|41=long|37=K004|55=RAIN|54=1, 35=8 150=6",
+        "G, 11=x|41=long|55=RAIN|54=1|38=9000|40=2|44=0.5|59=1, 35=8 150=5",
+        "G, 11=x|41=long|55=RAIN|54=2|38=9000|40=2|44=0.5|59=1, 35=9",
+        "D, 97=Y|11=long|55=RAIN|54=1|38=8001|40=2|44=0.5|59=1, 35=8 150=I"
+    })
+    void noRequestMakesALongHistoryComeFasterThanItIsRead(String type, String fields, String answer) {
+        int fills = 8_000;
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.route("long", "alder", 5_000, fills + 1);
+        for (int i = 0; i < fills; i++) {
+            cluster.report("long", ChildState.WORKING, 1, 0);
+        }
+        RawTrader alice = bench.connect("alice");
+        alice.stopReading(true);
+        if (!type.equals("H")) {
+            cluster.stream.shut();
+        }
+        alice.send("A", "98=0|108=30|95=" + cursor.length() + "|96=" + cursor + "|141=Y|554=alice-key");
+
+        alice.send(type, fields.replace("K004", cluster.named("long").id()));
+        alice.send("D", "11=fresh|" + BUY_100);
+        cluster.stream.open();
+        alice.stopReading(false);
+        bench.pass(1);
+
+        List<Map<Integer, String>> heard = alice.take();
+        List<String> reports = heard.stream()
+                .map(report -> RawTrader.show(report, 11, 150, 14))
+                .toList();
+        int lastFill = reports.indexOf("11=long 150=F 14=" + fills);
+        assertThat(reports.subList(0, lastFill)).contains("11=fresh 150=0 14=0");
+        assertThat(reports.subList(0, lastFill))
+                .filteredOn(report -> report.startsWith("11=long 150=F"))
+                .hasSize(fills - 1);
+        assertThat(heard.subList(lastFill, heard.size()).stream().map(report -> RawTrader.show(report, 35, 150)))
+                .contains(answer);
+    }
+
     @Test
     void aLongListWaitsForATraderWhoIsNotReading() {
         for (int i = 0; i < 12_000; i++) {

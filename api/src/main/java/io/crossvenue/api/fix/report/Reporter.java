@@ -9,8 +9,6 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -18,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells one session of its trader's orders. Every state, from the stream or from an answer, passes through here, so
@@ -46,10 +45,7 @@ public final class Reporter {
 
     private boolean live;
 
-    /** The reports of one streamed state that were too many to send at once. */
-    private final Deque<Runnable> unsent = new ArrayDeque<>();
-
-    private String unsentOrderId = "";
+    private final UnsentReports unsent = new UnsentReports();
 
     public Reporter(
             MessageSink sink,
@@ -65,7 +61,7 @@ public final class Reporter {
         this.resumed = from.positions().stream().anyMatch(position -> position >= 0);
     }
 
-    /** It may leave reports {@linkplain #hasUnsent unsent}, which must all go before the stream does. */
+    /** It may leave reports {@linkplain #unsent unsent}, which must all go before the stream does. */
     public void streamed(Order order, Cursor after) {
         tell(order, mayBeKnown(order), after.text());
         if (live) {
@@ -83,12 +79,13 @@ public final class Reporter {
         }
     }
 
-    public boolean hasUnsent() {
-        return !unsent.isEmpty();
+    public UnsentReports unsent() {
+        return unsent;
     }
 
-    public void sendNext() {
-        unsent.remove().run();
+    /** Runs an answer once it can say no more of its order than the reports have. */
+    public void afterReports(@Nullable ReportedOrder reported, Runnable answer) {
+        unsent.after(reported == null ? "" : reported.order().id(), answer);
     }
 
     /** Marks the end of the opening reports with a TestRequest, which every engine takes without being taught. */
@@ -140,10 +137,11 @@ public final class Reporter {
             expect(ref, cancel);
             return true;
         }
-        sendUnsentOf(reported.order());
-        if (answerCancel(cancel, reported, false)) {
-            expect(ref, cancel);
-        }
+        afterReports(reported, () -> {
+            if (answerCancel(cancel, reported, false)) {
+                expect(ref, cancel);
+            }
+        });
         return false;
     }
 
@@ -152,10 +150,7 @@ public final class Reporter {
     }
 
     public void cancelSaved(OrderRef ref, ApplicationRequest.Cancel cancel, Order order) {
-        ReportedOrder reported = answered(order);
-        if (cancels.getOrDefault(ref, Set.of()).contains(cancel)) {
-            answerExpected(ref, cancel, reported);
-        }
+        answerExpected(ref, cancel, answered(order));
     }
 
     /** Returns false if the order's end has answered the cancel already. */
@@ -176,7 +171,7 @@ public final class Reporter {
     }
 
     private ReportedOrder tell(Order order, boolean mayBeKnown, String cursor, Cursor known) {
-        sendUnsentOf(order);
+
         ReportedOrder reported = reportedOrders.get(new OrderRef.ById(order.id()));
         boolean first = reported == null;
         if (reported != null && order.version() <= reported.order().version()) {
@@ -193,14 +188,15 @@ public final class Reporter {
         }
         reportedOrders.put(reported, before);
         boolean possResend = mayBeKnown && (first || !live);
-        boolean inSlices = !cursor.isEmpty() && reports.size() > AT_ONCE_MAX;
-        unsentOrderId = inSlices ? order.id() : unsentOrderId;
+        boolean inSlices = unsent.has(order.id())
+                || reports.size() > AT_ONCE_MAX
+                || (reports.size() > 1 && cursor.isEmpty() && sink.crowded());
         for (int i = 0; i < reports.size(); i++) {
             ExecutionReport report = reports.get(i);
             // The cursor stands for the whole state, so it may reach the trader only with the last of its reports.
             String itsCursor = i == reports.size() - 1 ? cursor : "";
             if (inSlices) {
-                unsent.add(() -> send(report, possResend, itsCursor));
+                unsent.add(order.id(), () -> send(report, possResend, itsCursor));
             } else {
                 send(report, possResend, itsCursor);
             }
@@ -216,17 +212,12 @@ public final class Reporter {
     }
 
     private void answerExpected(OrderRef ref, ApplicationRequest.Cancel cancel, ReportedOrder reported) {
-        sendUnsentOf(reported.order());
-        if (!answerCancel(cancel, reported, reported.cancelAnswered())) {
-            dropCancel(ref, cancel);
-        }
-    }
-
-    /** No answer may say more of an order than its reports have. */
-    private void sendUnsentOf(Order order) {
-        while (hasUnsent() && unsentOrderId.equals(order.id())) {
-            sendNext();
-        }
+        afterReports(reported, () -> {
+            if (cancels.getOrDefault(ref, Set.of()).contains(cancel)
+                    && !answerCancel(cancel, reported, reported.cancelAnswered())) {
+                dropCancel(ref, cancel);
+            }
+        });
     }
 
     /** Returns whether the cancel is pending, so that a fill may yet beat it. */
