@@ -13,6 +13,8 @@ public final class NextStep {
             "choose the history to keep, stop all routers of the other, and move their data folders aside";
     private static final String NEXT = ". Next: ";
     private static final String ACCEPT_LOSS = " --accept-loss";
+    private static final String HOW_TO_START =
+            " (on an empty data folder if the old one is lost), or mend the network in between";
 
     private NextStep() {}
 
@@ -35,8 +37,14 @@ public final class NextStep {
     }
 
     public static String start(Collection<Integer> routers) {
-        return "start " + named(routers)
-                + " (on an empty data folder if the old one is lost), or mend the network in between";
+        return "start " + named(routers) + HOW_TO_START;
+    }
+
+    /** Names the last resort, if the step is to start routers. It spells no command, since a script might run that. */
+    public static String orGoOnWithout(String waitingFor) {
+        return waitingFor.endsWith(HOW_TO_START)
+                ? waitingFor + ". Only if neither can be done, see the runbook on 'vouch --without'"
+                : waitingFor;
     }
 
     public static String followStatusOf(Collection<Integer> routers) {

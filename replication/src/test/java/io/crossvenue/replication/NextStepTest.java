@@ -49,7 +49,10 @@ class NextStepTest {
     @Test
     void anEmptyReplacementEndsTheWaitForALostRouterWithNoLoss() {
         Cluster cluster = withRouter0LostAndRouter1Rebooted();
-        assertThat(nextStep(cluster, 1)).startsWith("start router 0 (on an empty data folder");
+        assertThat(nextStep(cluster, 1))
+                .startsWith("start router 0 (on an empty data folder")
+                .contains("vouch --without")
+                .doesNotContain("admin vouch");
 
         cluster.replaceMachine(0);
         cluster.start(0);

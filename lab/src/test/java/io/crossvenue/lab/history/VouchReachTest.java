@@ -1,11 +1,12 @@
 package io.crossvenue.lab.history;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Five routers hold four shards of three replicas. All lose power, and router 4 stays dead. */
 class VouchReachTest {
@@ -27,16 +28,16 @@ class VouchReachTest {
         routers.awaitReady();
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A vouch reaches only the shards of the router that takes it",
-            withExceptions = MultipleFailuresError.class)
-    void oneVouchFreesEveryShard() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void oneVouchFreesEveryShard(int at) {
         cutThePower();
+        assertThat(alive).allMatch(node -> statuses(node).allMatch(status -> status.contains("vouch --without")));
 
-        vouchAt(alive.get(0));
+        vouchAt(alive.get(at));
 
-        assertSoftly(promise -> promise.assertThat(alive).noneMatch(this::waits));
+        assertThat(alive).noneMatch(this::waits);
+        routers.awaitReady();
     }
 
     private void cutThePower() {
@@ -51,7 +52,11 @@ class VouchReachTest {
     }
 
     private boolean waits(Routers.Node node) {
+        return statuses(node).anyMatch(status -> status.contains("router " + DEAD));
+    }
+
+    private Stream<String> statuses(Routers.Node node) {
         return routers.result(node.router.localReplicas()).stream()
-                .anyMatch(replica -> replica.status().waitingFor().contains("router " + DEAD));
+                .map(replica -> replica.status().waitingFor());
     }
 }

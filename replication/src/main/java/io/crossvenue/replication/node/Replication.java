@@ -25,6 +25,7 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.replication.peer.ShapeInquiry;
 import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.recovery.Vouches;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,7 @@ public final class Replication implements AutoCloseable {
     private final DiskWorker diskWorker;
     private final PeerPort port;
     private final PlacementKeeper keeper;
+    private final Vouches vouches;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private volatile boolean cold;
@@ -89,6 +91,8 @@ public final class Replication implements AutoCloseable {
         port = new PeerPort(host, portLoop, network, membership, this::store);
         keeper = new PlacementKeeper(
                 portLoop, port, membership.self(), this::write, () -> replicas.forEach(ShardReplica::heedRivals));
+        vouches = new Vouches(
+                portLoop, port, membership.self(), gone -> replicas.forEach(replica -> replica.vouchSoon(gone)));
         try {
             // An operator may just have copied the folder here, and a vote must not rest on the page cache.
             host.disk().syncTree(dataDir);
@@ -165,6 +169,11 @@ public final class Replication implements AutoCloseable {
 
     public PlacementKeeper placementKeeper() {
         return keeper;
+    }
+
+    /** {@link Replica#vouchWithout} for this router's replicas, and for the others' if it names another. Any thread may call it. */
+    public void vouchWithout(int router) {
+        vouches.without(router);
     }
 
     /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */

@@ -172,6 +172,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     /** Any thread may call it. */
+    void vouchSoon(int gone) {
+        group.loop().execute(() -> vouchWithout(gone));
+    }
+
+    /** Any thread may call it. */
     void processSilent(int router, long forNs) {
         group.loop().execute(() -> {
             if (raft != null) {

@@ -159,7 +159,7 @@ public final class Recovery implements RecoveryResponder.Source {
         } else if (!asking || responses.isComplete()) {
             return waitingFor.isEmpty() ? "its peers to confirm" : waitingFor;
         } else if (!unreached.isEmpty()) {
-            return "an answer from " + port.explain(unreached);
+            return "an answer from " + NextStep.orGoOnWithout(port.explain(unreached));
         } else if (!responses.outdated().isEmpty()) {
             return NextStep.after(
                     "routers " + responses.outdated() + " to begin their own recovery",
@@ -318,7 +318,7 @@ public final class Recovery implements RecoveryResponder.Source {
         return Optional.of(new RecoveryDecision.Objection(
                 ReplicationEvent.PLACEMENT_UNPROVEN,
                 "word of where the replicas are, since they may have moved after this disk was copied, from "
-                        + port.explain(awaited)));
+                        + NextStep.orGoOnWithout(port.explain(awaited))));
     }
 
     private void take(RecoveryDecision decision) {

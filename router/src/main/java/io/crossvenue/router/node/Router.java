@@ -201,7 +201,7 @@ public final class Router {
     }
 
     public void vouchWithout(int router) {
-        eachReplica(replica -> replica.vouchWithout(router));
+        replication.vouchWithout(router);
     }
 
     /**
