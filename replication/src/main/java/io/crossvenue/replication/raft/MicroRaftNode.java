@@ -11,6 +11,8 @@ import io.microraft.RaftConfig;
 import io.microraft.RaftEndpoint;
 import io.microraft.RaftNode;
 import io.microraft.RaftRole;
+import io.microraft.exception.CannotReplicateException;
+import io.microraft.exception.NotLeaderException;
 import io.microraft.impl.RaftNodeImpl;
 import io.microraft.impl.state.LeaderState;
 import io.microraft.impl.state.RaftState;
@@ -25,17 +27,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * MicroRaft, as a state machine with no thread, timer or I/O. It decides votes, log matching, commits and confirmed
- * reads. This is the only class that reaches past its public interface, so it is what to check on an upgrade.
+ * reads. Only this class and {@link InlineExecutor} reach past its public interface, so they are what to check on an upgrade.
  */
 final class MicroRaftNode {
     /** Entries that a leader may have proposed and not yet committed. */
     static final int PENDING_ENTRIES_MAX = 20_000;
 
+    private final ReplicaGroup group;
     private final RaftNodeImpl raft;
     private final RaftState state;
 
@@ -55,6 +59,7 @@ final class MicroRaftNode {
             Applier applier,
             BiConsumer<Integer, ReplicaMessage> raftSender) {
 
+        this.group = group;
         this.log = log;
         compactedIndex = restored.base().index();
         members = viewOf(group.routers());
@@ -62,7 +67,7 @@ final class MicroRaftNode {
                 .setGroupId("shard " + group.shard())
                 .setRestoredState(restoredState(group, restored))
                 .setConfig(config(group, restored))
-                .setExecutor(new InlineExecutor())
+                .setExecutor(new InlineExecutor(this::halt))
                 .setClock(clock)
                 .setRandom(new Random(0)) // Feeds only timers that never run.
                 .setStore(new StoreAdapter(log, this::last, index -> compactedIndex = Math.max(compactedIndex, index)))
@@ -194,13 +199,13 @@ final class MicroRaftNode {
 
     /** Returns false if the log has no room. */
     boolean append(byte[] entry) {
-        return !raft.replicate(slabs.keep(new RaftEntry(term(), entry))).isCompletedExceptionally();
+        return state.log().checkAvailableCapacity(1)
+                && isTaken(raft.replicate(slabs.keep(new RaftEntry(term(), entry))));
     }
 
     /** Has the {@link Applier} run the task once a majority confirms the leader. False if too many such tasks wait. */
     boolean confirm(Runnable task) {
-        return !raft.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty())
-                .isCompletedExceptionally();
+        return isTaken(raft.query(task, QueryPolicy.LINEARIZABLE, Optional.empty(), Optional.empty()));
     }
 
     long queryRound() {
@@ -259,9 +264,25 @@ final class MicroRaftNode {
         log.append(snapshot, List.of());
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored") // It is complete on return.
     void takeSnapshot() {
-        raft.takeSnapshot();
+        isTaken(raft.takeSnapshot());
+    }
+
+    /** These two refusals come before any change. Any other failure may have come in the middle of one. */
+    private boolean isTaken(CompletableFuture<?> request) {
+        if (!request.isCompletedExceptionally()) {
+            return true;
+        }
+        Throwable failure = request.handle((none, thrown) -> thrown).join();
+        if (!(failure instanceof NotLeaderException || failure instanceof CannotReplicateException)) {
+            halt(failure);
+        }
+        return false;
+    }
+
+    /** What is in memory may be half changed. The disk has every promise that has left, so a new process is safe. */
+    private void halt(Throwable failure) {
+        group.host().halt("Raft failed on shard " + group.shard() + ". Next: start this router again", failure);
     }
 
     private void commitUpTo(long index) {
