@@ -168,7 +168,7 @@ class RecoveryTest {
                                         Cluster.DATA,
                                         0,
                                         new LogFormat(Cluster.IDENTITY, 0, 3))
-                                .load(() -> {})
+                                .load(true, () -> {})
                                 .condition()))
                 .as("the folder that was copied is whole again")
                 .contains(StoredLog.Condition.INTACT);

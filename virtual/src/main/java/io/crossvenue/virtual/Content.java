@@ -16,6 +16,7 @@ final class Content {
     private static final byte[] ZEROS = new byte[PAGE_BYTES];
 
     BooleanSupplier locked = () -> false;
+    boolean unreadable;
 
     private final List<byte[]> pages = new ArrayList<>();
     private final Map<Integer, byte[]> syncedPages = new TreeMap<>();

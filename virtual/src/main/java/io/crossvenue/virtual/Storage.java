@@ -78,6 +78,11 @@ public final class Storage {
         return true;
     }
 
+    /** Reads of the file fail, as on a bad sector. A file that replaces it is sound. */
+    public void setUnreadable(Path file, boolean unreadable) {
+        Objects.requireNonNull(files.get(file)).unreadable = unreadable;
+    }
+
     /** Whether it is full, or has been slowed. */
     public boolean impaired() {
         return full || slowSync != null;

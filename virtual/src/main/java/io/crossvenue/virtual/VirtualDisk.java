@@ -157,6 +157,9 @@ final class VirtualDisk implements Disk {
         @Override
         public int read(ByteBuffer into, long position) {
             checkOpen();
+            if (content.unreadable) {
+                throw new UncheckedIOException(new IOException(path + ": Input/output error"));
+            }
             return content.read(into, position);
         }
 

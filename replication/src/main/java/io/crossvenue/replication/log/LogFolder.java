@@ -26,6 +26,7 @@ public final class LogFolder {
     private final Disk disk;
     private final Path path;
     private final LogFormat format;
+    private final BadSectors files;
     /** By segment, the index after which its first batch writes. A segment is listed once that batch is synced. */
     private final NavigableMap<Long, Long> bases = new ConcurrentSkipListMap<>();
 
@@ -42,6 +43,7 @@ public final class LogFolder {
         this.disk = disk;
         this.path = dataDir.resolve("shard-" + shard).resolve("raft");
         this.format = format;
+        files = new BadSectors(disk);
     }
 
     public LogFormat format() {
@@ -59,7 +61,7 @@ public final class LogFolder {
     }
 
     /** Reads the folder at a start, and syncs what a killed process left in the page cache. */
-    public StoredLog load(Runnable onTornTail) {
+    public StoredLog load(boolean hasPeers, Runnable onTornTail) {
         List<Long> segments = segments();
         if (!segments.isEmpty()) {
             try (Disk.File last = openSegment(segments.get(segments.size() - 1))) {
@@ -67,7 +69,7 @@ public final class LogFolder {
             }
             syncNames();
         }
-        StoredLog stored = read(onTornTail);
+        StoredLog stored = read(hasPeers, onTornTail);
         damaged = false;
         snapshot = stored.copy().snapshot().position();
         snapshotBytes = stored.copy().snapshot().state().length;
@@ -76,8 +78,8 @@ public final class LogFolder {
 
     /** What the folder holds now, for a peer. The log may be in use. */
     public ReplicaCopy copy(boolean withLog) {
-        StoredLog stored = withLog ? read(() -> {}) : null;
-        ReplicaCopy copy = stored != null ? stored.copy() : ReplicaCopy.of(readSnapshot(), format.emptyLog());
+        StoredLog stored = withLog ? read(true, () -> {}) : null;
+        ReplicaCopy copy = stored != null ? stored.copy() : ReplicaCopy.of(readSnapshot(true), format.emptyLog());
         boolean snapshotDamaged = !copy.snapshot().position().equals(snapshot);
         boolean logDamaged = !snapshotDamaged && stored != null && stored.condition() == StoredLog.Condition.DAMAGED;
         damaged = snapshotDamaged || logDamaged;
@@ -170,11 +172,18 @@ public final class LogFolder {
         bases.put(firstSerial, first.base().index());
     }
 
-    private StoredLog read(Runnable onTornTail) {
-        Snapshot found = readSnapshot();
+    private StoredLog read(boolean hasPeers, Runnable onTornTail) {
+        Snapshot found = readSnapshot(hasPeers);
+        boolean[] cutShort = {false};
         NavigableMap<Long, Supplier<ByteBuffer>> segments = new TreeMap<>();
-        segments().forEach(serial -> segments.put(serial, () -> WholeFiles.read(disk, path.resolve(nameOf(serial)))));
+        segments()
+                .forEach(serial -> segments.put(
+                        serial, () -> files.read(path.resolve(nameOf(serial)), hasPeers, () -> cutShort[0] = true)));
         LogReader reader = new LogReader(format, segments, found.position());
+        if (cutShort[0]) { // What was read may look like a whole log.
+            StoredLog part = reader.stored(found);
+            return new StoredLog(part.copy(), part.serial(), StoredLog.Condition.DAMAGED);
+        }
         if (reader.torn()) {
             onTornTail.run();
         }
@@ -182,9 +191,9 @@ public final class LogFolder {
     }
 
     /** A damaged snapshot counts as none. The log then shows whether one was needed. */
-    private Snapshot readSnapshot() {
+    private Snapshot readSnapshot(boolean hasPeers) {
         return Objects.requireNonNullElse(
-                format.nextSnapshot(WholeFiles.read(disk, path.resolve(SNAPSHOT))), Snapshot.NONE);
+                format.nextSnapshot(files.read(path.resolve(SNAPSHOT), hasPeers, () -> {})), Snapshot.NONE);
     }
 
     private void deleteCoveredSegments() {

@@ -4,6 +4,7 @@ import io.crossvenue.platform.Disk;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 
 /** Reads and writes whole files, in pieces so small that the log's syncs never wait long behind one. */
@@ -14,13 +15,25 @@ public final class WholeFiles {
 
     /** Empty if the file is missing. */
     public static ByteBuffer read(Disk disk, Path path) {
+        return read(disk, path, failure -> {
+            throw failure;
+        });
+    }
+
+    /** @param onUnreadable hears of a piece that cannot be read. Unless it throws, the file ends before that piece. */
+    static ByteBuffer read(Disk disk, Path path, Consumer<UncheckedIOException> onUnreadable) {
         if (!disk.exists(path)) {
             return ByteBuffer.allocate(0);
         }
         try (Disk.File file = disk.open(path)) {
             ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(file.size()));
             for (int at = 0; at < bytes.limit(); at += PIECE_BYTES) {
-                file.read(bytes.slice(at, Math.min(PIECE_BYTES, bytes.limit() - at)), at);
+                try {
+                    file.read(bytes.slice(at, Math.min(PIECE_BYTES, bytes.limit() - at)), at);
+                } catch (UncheckedIOException e) {
+                    onUnreadable.accept(e);
+                    return bytes.limit(at);
+                }
             }
             return bytes;
         }

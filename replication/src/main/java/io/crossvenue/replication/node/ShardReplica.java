@@ -200,8 +200,10 @@ final class ShardReplica implements Replica, AutoCloseable {
             return;
         }
         waitingFor = "its log to be read";
+        boolean hasPeers = !group.others().isEmpty();
         onDisk(
-                () -> new Found(folder.load(() -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
+                () -> new Found(
+                        folder.load(hasPeers, () -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
                 this::judge);
     }
 
