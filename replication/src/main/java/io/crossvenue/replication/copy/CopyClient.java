@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Fetches a peer's snapshot, and its log if need be, from its {@link CopyServer}. */
 public final class CopyClient {
-    private static final long BYTES_MAX = 1 << 30;
+    /** The longest array, which is what a peer sends it from. */
+    private static final long BYTES_MAX = Integer.MAX_VALUE - 8;
 
     private final ReplicaGroup group;
     private final PeerPort port;
@@ -42,7 +43,7 @@ public final class CopyClient {
         private final Consumer<Optional<ReplicaCopy>> then;
         private final List<byte[]> pieces = new ArrayList<>();
         private @Nullable Link link;
-        private int bytes;
+        private long bytes;
 
         Download(boolean withLog, Consumer<Optional<ReplicaCopy>> then) {
             this.withLog = withLog;
@@ -77,8 +78,12 @@ public final class CopyClient {
 
         /** The checksums tell whether all of it came. */
         private Optional<ReplicaCopy> assemble() {
-            ByteBuffer whole = ByteBuffer.allocate(bytes);
+            if (bytes > BYTES_MAX) {
+                return Optional.empty();
+            }
+            ByteBuffer whole = ByteBuffer.allocate((int) bytes);
             pieces.forEach(piece -> whole.put(piece, 1, piece.length - 1));
+            pieces.clear();
             try {
                 return Optional.of(format.decodeCopy(whole.flip()));
             } catch (FormatException e) {

@@ -15,6 +15,8 @@ import io.crossvenue.replication.Membership;
 public record OrderBudget(long bytesMax, long orderBytesMax) {
     /** A router has two ledgers for each shard, and snapshots, copies and its collector need room beside them. */
     private static final int SHARE_OF_HEAP = 5;
+    /** A snapshot, and the log that is copied with it, must fit in one array. Orders weigh more than their encoding. */
+    private static final long SHARD_BYTES_MAX = 1 << 30;
     /** An order that weighs this much has been amended many times. */
     private static final long HEAVY_BYTES = 16 << 10;
 
@@ -25,13 +27,16 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
 
     /** An equal share for each of the shards that a router holds. */
     static OrderBudget of(RouterContext context) {
-        long heapBytes = context.host().heapBytes();
-        Membership membership = context.settings().membership();
+        return of(context.host().heapBytes(), context.settings().membership());
+    }
+
+    static OrderBudget of(long heapBytes, Membership membership) {
         int shardsHeld = -Math.floorDiv(
                 -membership.shards() * membership.replicas(),
                 membership.routers().size());
         return new OrderBudget(
-                heapBytes / SHARE_OF_HEAP / shardsHeld, Math.min(ORDER_BYTES_MAX, heapBytes / ORDERS_SHARE_OF_HEAP));
+                Math.min(SHARD_BYTES_MAX, heapBytes / SHARE_OF_HEAP / shardsHeld),
+                Math.min(ORDER_BYTES_MAX, heapBytes / ORDERS_SHARE_OF_HEAP));
     }
 
     boolean mayGrow(OrderTable orders, Order order) {
@@ -48,12 +53,12 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
         require(orders, heavy ? bytesMax / 4 * 3 : bytesMax, heavy ? "much amended orders" : "open orders");
     }
 
-    private static void require(OrderTable orders, long most, String what) {
+    private void require(OrderTable orders, long most, String what) {
         if (orders.bytes() >= most) {
             throw new Refusal(
                     Refusal.Kind.UNAVAILABLE,
                     "this shard's orders have taken the " + (most >> 20) + " MB of memory that they may; cancel some "
-                            + what + ", or give the routers a larger heap");
+                            + what + (bytesMax < SHARD_BYTES_MAX ? ", or give the routers a larger heap" : ""));
         }
     }
 }
