@@ -70,7 +70,7 @@ final class Authority {
                 .map(domain -> new GeneralSubtree(new GeneralName(GeneralName.dNSName, domain)))
                 .toArray(GeneralSubtree[]::new);
         KeyPair keys = newKeys();
-        X500Name name = named("Crossvenue cluster " + identity);
+        X500Name name = nameOf(identity);
         X509v3CertificateBuilder draft = draft(name, name, keys, OWN_LIFE)
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.nameConstraints, true, new NameConstraints(domains, null))
@@ -141,6 +141,15 @@ final class Authority {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
+    }
+
+    /** Whether the file is the certificate of this cluster's authority. */
+    static boolean isOf(Path certificate, String identity) throws IOException {
+        return parse(certificate, X509CertificateHolder.class).getSubject().equals(nameOf(identity));
+    }
+
+    private static X500Name nameOf(String identity) {
+        return named("Crossvenue cluster " + identity);
     }
 
     private static X500Name named(String name) {

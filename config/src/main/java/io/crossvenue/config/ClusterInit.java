@@ -17,7 +17,10 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +48,38 @@ public final class ClusterInit {
         return new ClusterInit(config, null).create();
     }
 
-    /** Checks everything before it writes anything. */
     public Result create() {
+        return create(shownByTheCaller -> {});
+    }
+
+    /**
+     * Checks everything before it writes anything.
+     *
+     * @param show must hand the key over, or throw. Until it returns no router starts, and a second run begins afresh.
+     */
+    public Result create(Consumer<Result> show) {
+        return create(show, () -> {});
+    }
+
+    /** @param betweenWrites where a test stops it */
+    Result create(Consumer<Result> show, Runnable betweenWrites) {
         Result result = new Result(Replication.newIdentity(new SecureRandom()), Keys.newKey());
         byte[] desk = Codec.encode(FirstDesk.of(config, Keys.hash(result.operatorKey())));
         try (RealHost host = new RealHost()) {
-            refuseFoldersInUse(host.disk());
+            Disk disk = host.disk();
+            List<UnfinishedInit> folders = IntStream.range(0, config.routers().size())
+                    .mapToObj(id -> new UnfinishedInit(dataDir(id)))
+                    .toList();
+            refuseFoldersInUse(disk);
             if (config.usesTls()) {
+                removeUnfinishedAuthority(disk, folders);
+            }
+            for (UnfinishedInit folder : folders) {
+                betweenWrites.run();
+                folder.mark(disk, result.identity());
+            }
+            if (config.usesTls()) {
+                betweenWrites.run();
                 Authority authority = Authority.create(
                         result.identity(),
                         Stream.concat(
@@ -63,13 +91,17 @@ public final class ClusterInit {
                 issueAll(authority);
             }
             for (int id = 0; id < config.routers().size(); id++) {
-                Replication.create(host.disk(), dataDir(id), result.identity(), config.membership(id));
+                betweenWrites.run();
+                Replication.create(disk, dataDir(id), result.identity(), config.membership(id));
+                betweenWrites.run();
                 write(FirstDesk.fileIn(dataDir(id)), desk, true);
                 if (out != null) {
                     // Without TLS it stays empty, so that a machine is installed in the same way.
                     Files.createDirectories(bundle(out, id).resolve("credentials"));
                 }
             }
+            show.accept(result);
+            folders.forEach(folder -> folder.unmark(disk));
             return result;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -112,15 +144,29 @@ public final class ClusterInit {
                 }
             }
             if (Files.isRegularFile(folder)
-                    || disk.list(folder).stream().anyMatch(name -> !name.equals("lost+found"))) {
+                    || (!new UnfinishedInit(folder).isMarked()
+                            && disk.list(folder).stream().anyMatch(name -> !name.equals("lost+found")))) {
                 throw new IllegalStateException(folder + " is in use. A cluster is created only once:"
                         + " to replace a router, start it with an empty data folder");
             }
         }
-        if (config.usesTls() && Files.exists(credentials().authority())) {
-            throw new IllegalStateException(credentials().folder()
-                    + " is in use: it holds another cluster's certificates. Move it, or set credentialsDir");
+    }
+
+    /** Any other is refused. */
+    private void removeUnfinishedAuthority(Disk disk, List<UnfinishedInit> folders) throws IOException {
+        Path certificate = credentials().authority();
+        if (!Files.exists(certificate)) {
+            return;
         }
+        for (UnfinishedInit folder : folders) {
+            if (folder.isMarked() && Authority.isOf(certificate, folder.identity(disk))) {
+                disk.delete(certificate);
+                disk.syncFolder(credentials().folder());
+                return;
+            }
+        }
+        throw new IllegalStateException(credentials().folder()
+                + " is in use: it holds another cluster's certificates. Move it, or set credentialsDir");
     }
 
     private void issueAll(Authority authority) throws IOException, GeneralSecurityException {

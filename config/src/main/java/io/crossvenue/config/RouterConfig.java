@@ -245,4 +245,8 @@ public final class RouterConfig {
     Path resolve(String name) {
         return path.resolveSibling(name).normalize();
     }
+
+    public void requireFinishedInit(int id) {
+        new UnfinishedInit(dataDir(id)).refuseRouter();
+    }
 }

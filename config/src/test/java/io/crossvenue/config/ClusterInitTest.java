@@ -23,13 +23,17 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterInitTest {
     private static final String SEPARATE =
@@ -84,6 +88,57 @@ class ClusterInitTest {
 
         assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("r2 is in use");
         assertThat(files()).hasSize(2);
+    }
+
+    /** Each attempt gets one step further, over what the last has left. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void afterACrashNoRouterStartsOnAHalfMadeFolderAndASecondRunWorks(boolean tls) throws IOException {
+        RouterConfig config = config(RouterConfigTest.LOCAL + "tls: " + tls + "\n");
+        ClusterInit.Result made = null;
+        int attempts = 0;
+        while (made == null) {
+            AtomicInteger stepsLeft = new AtomicInteger(attempts++);
+            Runnable step = () -> {
+                if (stepsLeft.getAndDecrement() == 0) {
+                    throw new CancellationException();
+                }
+            };
+            try {
+                made = new ClusterInit(config, null).create(shown -> step.run(), step);
+            } catch (CancellationException crash) {
+                IntStream.range(0, 3)
+                        .filter(id -> Files.exists(config.dataDir(id)))
+                        .forEach(id -> assertThatThrownBy(() -> config.requireFinishedInit(id))
+                                .hasMessageContaining("run it again"));
+            }
+        }
+
+        assertThat(attempts).isGreaterThan(10);
+        for (int id = 0; id < 3; id++) {
+            config.requireFinishedInit(id);
+            assertThat(config.dataDir(id).resolve("identity")).content().contains(made.identity());
+            Desk desk = Desk.EMPTY.after(
+                    new Revision(1, 0, "", 0, config.settings(id).firstDesk().get()));
+            assertThat(desk.traderWithKeyHash(Keys.hash(made.operatorKey()))).isNotNull();
+        }
+        assertThat(tls && Authority.isOf(config.credentials().authority(), made.identity()))
+                .isEqualTo(tls);
+        assertThatThrownBy(() -> ClusterInit.inPlace(config)).hasMessageContaining("is in use");
+    }
+
+    @Test
+    void aSecondRunAfterACrashLeavesAnotherClustersCertificatesAlone() throws IOException {
+        RouterConfig other = config(RouterConfigTest.LOCAL.replace("dataDir: r", "dataDir: other") + "tls: true\n");
+        String identity = ClusterInit.inPlace(other).identity();
+        assertThatThrownBy(() -> new ClusterInit(config(RouterConfigTest.LOCAL), null).create(shown -> {
+                    throw new CancellationException();
+                }))
+                .isInstanceOf(CancellationException.class);
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(config(RouterConfigTest.LOCAL + "tls: true\n")))
+                .hasMessageContaining("another cluster's certificates");
+        assertThat(Authority.isOf(other.credentials().authority(), identity)).isTrue();
     }
 
     @Test

@@ -43,7 +43,11 @@ final class InitCommand implements Callable<Integer> {
             print.println("Issued new certificates. Each router takes up its own when it next starts.");
             return 0;
         }
-        ClusterInit.Result created = init.create();
+        init.create(created -> show(config, init, created, print));
+        return 0;
+    }
+
+    private void show(RouterConfig config, ClusterInit init, ClusterInit.Result created, PrintWriter print) {
         print.println("Created cluster " + created.identity() + ".");
         for (int id = 0; id < config.routers().size(); id++) {
             print.println("  router " + id + ": " + init.dataDir(id) + (out == null ? "" : copyTo(config, id)));
@@ -55,7 +59,10 @@ final class InitCommand implements Callable<Integer> {
         print.println();
         print.println("The key of 'operator' is shown only now:");
         print.println(created.operatorKey());
-        return 0;
+        if (print.checkError()) {
+            throw new IllegalStateException(
+                    "the operator's key could not be shown, so no cluster was made. Run init again");
+        }
     }
 
     private static String copyTo(RouterConfig config, int id) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.server.process.RouterProcess;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -84,6 +86,22 @@ class RouterLifeTest {
 
         try (RouterProcess unused = RouterProcess.start(file, null)) {
             assertThat(as(key, "buy C0 1 0.50").err()).contains("kill switch");
+        }
+    }
+
+    @Test
+    void aClusterWhoseKeyWasNeverShownDoesNotStartAndIsMadeAgain() throws Exception {
+        PrintWriter closed = new PrintWriter(Writer.nullWriter());
+        closed.close();
+        assertThat(Crossvenue.commandLine().setOut(closed).setErr(closed).execute("init", "--config", file.toString()))
+                .isOne();
+        free(PEER, HTTP, FIX);
+
+        assertThatThrownBy(() -> RouterProcess.start(file, 0).close()).hasMessageContaining("init stopped before");
+
+        String key = init();
+        try (RouterProcess unused = RouterProcess.start(file, 0)) {
+            assertThat(as(key, "admin kill desk").exit()).isZero();
         }
     }
 

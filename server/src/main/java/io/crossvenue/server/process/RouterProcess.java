@@ -68,6 +68,7 @@ public final class RouterProcess implements AutoCloseable {
     }
 
     private synchronized void open(RouterConfig config, int id) {
+        config.requireFinishedInit(id);
         config.requireWitnessInMemory();
         config.adoptReplicas(id, host);
         RouterEntry entry = config.routers().get(id);
