@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -9,6 +10,7 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.venues.PullReport;
 import io.crossvenue.venue.config.VenueEvent;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -105,6 +107,26 @@ class PullTest {
                 .containsExactly(
                         new PullReport.Session(0, "alder", true, 0, 0, ""),
                         new PullReport.Session(0, "birch", true, 0, 0, "this router's configuration lacks it"));
+    }
+
+    /** Earlier releases kept no list of the venues. */
+    @Test
+    void aRouterThatHasNeverHeardTheDesksVenuesPullsThoseOfItsFileAndDoesNotCallThatAll() {
+        routers = Routers.withBirch(1, 1);
+        routers.rest("resting");
+        Routers.Node survivor = loseTheMajority();
+        routers.dropBirchFrom(survivor);
+        survivor.machine.powerOff();
+        survivor.machine.start().disk().delete(Path.of("/data/venues"));
+        survivor.start();
+        routers.runFor(1_000);
+
+        assertThat(pull(survivor))
+                .extracting(PullReport.Session::venue, PullReport.Session::failure)
+                .containsExactly(
+                        tuple("alder", ""),
+                        tuple("any other", "this router has yet to hear which venues the desk has"));
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     @Test

@@ -67,11 +67,18 @@ final class Pull {
     private Stream<PullReport.Session> unreachable() {
         return IntStream.range(0, context.settings().membership().shards())
                 .boxed()
-                .flatMap(shard -> known.names()
-                        .filter(name -> context.settings().venues().stream()
-                                .noneMatch(venue -> venue.terms().name().equals(name)))
-                        .map(venue -> new PullReport.Session(
-                                shard, venue, true, 0, 0, "this router's configuration lacks it")));
+                .flatMap(this::unreachable);
+    }
+
+    private Stream<PullReport.Session> unreachable(int shard) {
+        if (known.names().findAny().isEmpty()) {
+            return Stream.of(new PullReport.Session(
+                    shard, "any other", true, 0, 0, "this router has yet to hear which venues the desk has"));
+        }
+        return known.names()
+                .filter(name -> context.settings().venues().stream()
+                        .noneMatch(venue -> venue.terms().name().equals(name)))
+                .map(venue -> new PullReport.Session(shard, venue, true, 0, 0, "this router's configuration lacks it"));
     }
 
     private SessionPull logOn(String cluster, int shard, RouterSettings.VenueEndpoint venue) {
