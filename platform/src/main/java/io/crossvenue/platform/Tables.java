@@ -26,6 +26,9 @@ public interface Tables extends AutoCloseable {
     /** Frees the space of some or all rows of {@link Table#SERIES} below the key. A power cut may not undo it. */
     void discardBelow(byte[] key);
 
+    /** Checks the next of its files, if it has any that opening does not read whole. After the last it starts again. */
+    default void verifyNextFile() {}
+
     @Override
     void close();
 

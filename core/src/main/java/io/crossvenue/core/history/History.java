@@ -12,6 +12,9 @@ public interface History {
     /** With an operator's name, the author of the revision that follows their pull. No trader's name has a space. */
     String PULL_BY = "pull by ";
 
+    /** For the gap between the log's clock and a venue's, and for children that ended after their orders. */
+    long LIST_MARGIN_MICROS = 60_000_000;
+
     long beganMicros();
 
     @Nullable
@@ -29,6 +32,9 @@ public interface History {
     }
 
     long lostThrough();
+
+    /** Where the last gap in the archives ends that the log knows of, or 0. */
+    long archiveLostThrough();
 
     /** When a loss was last declared, or 0. */
     long lastLossMicros();

@@ -121,6 +121,11 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
+    public long archiveLostThrough() {
+        return archiveLostThrough;
+    }
+
+    @Override
     public long lastLossMicros() {
         return loss != null && mayBePull ? loss.atMicros() : lastLossMicros;
     }

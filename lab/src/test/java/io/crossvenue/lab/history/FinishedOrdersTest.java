@@ -5,7 +5,6 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
@@ -32,8 +31,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
 class FinishedOrdersTest {
@@ -126,17 +123,10 @@ class FinishedOrdersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A lost archive's orders count as removed up to the time of the vouch",
-            withExceptions = MultipleFailuresError.class)
     void aSubmitThatWasDueWhileEveryArchiveWasLostIsToldThatItNeverEntered() {
         routers = Routers.trading(1);
         trade(40);
-        for (Routers.Node node : routers.nodes) {
-            node.host.kill();
-            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
-            node.start();
-        }
+        loseEveryArchive();
         Terms late = buy(1).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 1_000_000));
         routers.runFor(5_000);
         routers.nodes.get(1).router.vouchWithout(1);
@@ -145,7 +135,62 @@ class FinishedOrdersTest {
 
         Refusal.Kind answer = routers.refusal(routers.leader().send(front -> front.submit(key("late"), late)));
 
-        assertSoftly(promise -> promise.assertThat(answer).isEqualTo(Refusal.Kind.NEVER_ENTERED));
+        assertThat(answer).isEqualTo(Refusal.Kind.NEVER_ENTERED);
+    }
+
+    /** The follower that takes the vouch is cut off at once, so the leader hears of the loss just as it can copy past it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 1_060, 1_120, 1_180})
+    void aRepeatOfALostOrderNeitherTradesNorIsDeniedWhileTheLossSpreads(int cutMillis) {
+        routers = Routers.trading(1);
+        Terms due = buy(1).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 1_000_000));
+        routers.ask(front -> front.submit(key("due"), due));
+        trade(40);
+        loseEveryArchive();
+        routers.runFor(5_000);
+        Routers.Node leader = routers.leader();
+        Routers.Node vouched = routers.follower();
+        vouched.router.vouchWithout(vouched.id);
+        routers.partition(vouched);
+        routers.runFor(cutMillis);
+        routers.world.healAll();
+
+        List<CompletableFuture<Front.Accepted>> answers = new ArrayList<>();
+        for (int millis = 0; millis < 3_000; millis += 20) {
+            answers.add(leader.send(front -> front.submit(key("due"), due)));
+            answers.add(leader.send(front -> front.submit(key("o1"), buy(1))));
+            routers.runFor(20);
+        }
+
+        assertThat(answers.stream().map(routers::refusal))
+                .contains(Refusal.Kind.FORGOTTEN)
+                .isSubsetOf(Refusal.Kind.FORGOTTEN, Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.childrenAtVenue()).isEqualTo(41);
+    }
+
+    /** The lists go back a minute less than orders are kept, and an order's deadline can be half that time ahead. */
+    @Test
+    void aLostOrderThatIsTooOldForTheVenuesListIsNotDeniedAndItsTraderIsToldToStop() {
+        routers = Routers.keepingOrdersFor(1, 130_000);
+        Terms due = buy(1).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 60_000_000));
+        routers.ask(front -> front.submit(key("due"), due));
+        trade(40);
+        routers.runFor(75_000);
+        loseEveryArchive();
+        routers.runFor(5_000);
+        routers.nodes.get(1).router.vouchWithout(1);
+        routers.awaitReady();
+
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("due"), due)))
+                .hasMessageContainingAll("may no longer be kept", "Stop repeating");
+    }
+
+    private void loseEveryArchive() {
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
+            node.start();
+        }
     }
 
     @ParameterizedTest

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.RouterEvent;
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +39,29 @@ class StateCheckTest {
                 .allMatch(node ->
                         ledgerOf(node).orders().byNumber(resting.number()).stop() == null);
         assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5);
+    }
+
+    @Test
+    void anOrderThatAReplicaArchivedWhileItDifferedIsNotServedAfterItsRecovery() {
+        List<Order> orders = List.of(routers.rest("archived"), routers.rest("open"));
+        Routers.Node odd = routers.follower();
+        routers.runFor(3_000);
+        for (Routers.Node node : routers.nodes) {
+            orders.forEach(order ->
+                    ledgerOf(node).apply(new Command.Annotate(order.number(), node == odd ? "wrong" : "right"), 0));
+        }
+
+        routers.cancel("archived");
+        routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
+        routers.awaitReady();
+        routers.runFor(2_000);
+        routers.trade("later", 1);
+        routers.runFor(5_000);
+
+        assertThat(ledgerOf(odd).orders().byNumber(orders.get(0).number())).isNull();
+        Order served = routers.result(odd.send(front ->
+                front.order(Routers.ANN, new OrderRef.ById(orders.get(0).id()))));
+        assertThat(served.notes()).extracting(Note::text).contains("right").doesNotContain("wrong");
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.crossvenue.router.archive;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.router.Codec;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -15,14 +16,13 @@ record Ancestry(OrderStore store) {
         return version <= store.position().wholeAfter() || store.series().has(version);
     }
 
-    /** The version of the last of these orders that the store has too, or 0. They are in version order. */
+    /** The version through which the store has these orders too, or 0. They are in version order. */
     long lastShared(List<PackedOrder> orders) {
-        for (int i = orders.size() - 1; i >= 0; i--) {
-            if (orders.get(i).version() <= store.through() && holds(orders.get(i))) {
-                return orders.get(i).version();
-            }
-        }
-        return 0;
+        return orders.stream()
+                .takeWhile(order -> order.version() <= store.through() && holds(order))
+                .mapToLong(PackedOrder::version)
+                .max()
+                .orElse(0);
     }
 
     /** Whether a peer may add this store's orders to its own. One that has yet to be checked gets no benefit of the doubt. */
@@ -39,15 +39,19 @@ record Ancestry(OrderStore store) {
                 || (checked ? version <= position.wholeAfter() : version == position.wholeAfter());
     }
 
-    /** The bytes may differ, since an earlier release may have stored the order. */
     private boolean holds(PackedOrder packed) {
         if (packed.version() <= store.position().wholeAfter()) {
             return true;
         }
-        Order stored = store.series().at(packed.version());
+        byte[] stored = store.series().encodedAt(packed.version());
         return stored != null
-                && stored.number() == packed.number()
-                && stored.updatedAtMicros()
-                        == Codec.decode(packed.bytes(), Order.class).updatedAtMicros();
+                && (Arrays.equals(stored, packed.bytes()) || gist(stored).equals(gist(packed.bytes())));
+    }
+
+    /** What every release stores alike. The rest may differ, and that is no reason to write a whole archive again. */
+    private static List<Object> gist(byte[] encoded) {
+        Order order = Codec.decode(encoded, Order.class);
+        return List.of(
+                order.number(), order.key(), order.updatedAtMicros(), order.terms(), order.status(), order.netFills());
     }
 }

@@ -20,6 +20,9 @@ public interface Archive {
      */
     void restored(long evictedThrough);
 
+    /** The ledger has gone wrong. All that is stored is given up, and no order is added until the ledger is {@link #restored}. */
+    void distrust();
+
     /** The ledger has added all its orders through this version. Any other that is stored up to there is not of its history. */
     void addedThrough(long version);
 
@@ -48,9 +51,12 @@ public interface Archive {
     /** Where the last gap ends whose loss was accepted, here or on a replica in reach; 0 if there is none. */
     long lostThrough();
 
+    /** The same, for the gaps that this replica's store has gone past. */
+    long passedLossThrough();
+
     /**
-     * No order that is gone from this archive, or from one that it was copied from, had a later deadline for its entry. It
-     * is 0 only if none is gone.
+     * No order that was removed from this archive, or from one that it was copied from, had a later deadline for its entry. It
+     * is 0 only if none was removed or lost.
      */
     long removedDeadlineMicros();
 

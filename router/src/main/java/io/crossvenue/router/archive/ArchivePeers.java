@@ -90,6 +90,12 @@ final class ArchivePeers {
         return synced[(synced.length - 1) / 2];
     }
 
+    /** Whether there are other archives, and each has synced this far. */
+    boolean allOthersHave(long through) {
+        return !archivePeers.isEmpty()
+                && archivePeers.stream().allMatch(archivePeer -> archivePeer.standing.synced() >= through);
+    }
+
     boolean hearsMajority() {
         return 2 * unheard().size() <= archivePeers.size();
     }

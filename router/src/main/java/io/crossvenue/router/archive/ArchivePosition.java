@@ -9,7 +9,7 @@ package io.crossvenue.router.archive;
  * @param clockMillis how long routers have had the store open, which is the only clock that ages its orders
  * @param lostThrough where the last gap ends that an operator accepted, here or where the orders were copied from; 0 if there is none
  * @param highestRemoved no order with a higher number has been removed or skipped
- * @param removedDeadlineMicros no order that has been removed or skipped had a later deadline for its entry
+ * @param removedDeadlineMicros no order that has been removed for its age, here or elsewhere, had a later deadline for its entry
  */
 record ArchivePosition(
         long through,
@@ -72,6 +72,7 @@ record ArchivePosition(
                 latestWith(deadlineMicros));
     }
 
+    /** The lost orders' deadlines are left out, because the venues' lists name those orders. */
     ArchivePosition withLossThrough(long version) {
         return version <= through
                 ? this
@@ -82,7 +83,7 @@ record ArchivePosition(
                         clockMillis,
                         version,
                         Math.max(highestRemoved, version),
-                        UNKNOWN);
+                        latestWith(0));
     }
 
     /** Removals whose deadlines are unknown are taken to reach up to the time at which that is first noticed. */

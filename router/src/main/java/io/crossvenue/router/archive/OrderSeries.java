@@ -53,6 +53,11 @@ final class OrderSeries {
         return row == null ? null : row.order(row.indexOf(version));
     }
 
+    byte @Nullable [] encodedAt(long version) {
+        OrderRow row = rowOf(version);
+        return row == null ? null : row.encoded(row.indexOf(version));
+    }
+
     private @Nullable OrderRow rowOf(long version) {
         OrderRow[] row = {lastRead};
         if (row[0] == null || row[0].indexOf(version) < 0) {

@@ -168,6 +168,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         }
     }
 
+    /** Call it from one thread only. */
+    void verifyNextFile() {
+        tables.verifyNextFile();
+    }
+
     ArchivePosition position() {
         return position;
     }

@@ -9,21 +9,31 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 import org.rocksdb.util.Environment;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tables in RocksDB: a column family for each, and one write-ahead log for all. */
 final class RocksTables implements Tables {
+    private static final Logger LOG = LoggerFactory.getLogger(RocksTables.class);
+
     private final Path folder;
     private final RocksTuning tuning;
     private final WriteOptions unsynced;
@@ -31,6 +41,7 @@ final class RocksTables implements Tables {
     private final RocksDB db;
     private final WriteChain chain;
     private long unsyncedBytes;
+    private String verified = "";
 
     RocksTables(Path folder) {
         this.folder = folder;
@@ -132,6 +143,35 @@ final class RocksTables implements Tables {
         } catch (RocksDBException e) {
             throw failure(e);
         }
+    }
+
+    /** A reader of its own goes to the file, even for blocks that are in the cache. */
+    @Override
+    public void verifyNextFile() {
+        NavigableSet<String> files = liveFiles();
+        if (files.isEmpty()) {
+            return;
+        }
+        verified = Objects.requireNonNullElse(files.higher(verified), files.first());
+        try (Options options = new Options();
+                SstFileReader file = new SstFileReader(options)) {
+            file.open(verified);
+            file.verifyChecksum();
+        } catch (RocksDBException e) {
+            if (!liveFiles().contains(verified)) {
+                return; // It has been merged or dropped meanwhile.
+            }
+            if (failure(e) instanceof Damaged damaged) {
+                throw damaged;
+            }
+            LOG.error("Cannot check {}. Check the disk: {}", verified, e.getMessage());
+        }
+    }
+
+    private NavigableSet<String> liveFiles() {
+        return db.getLiveFilesMetaData().stream()
+                .map(file -> file.path() + file.fileName())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     @Override

@@ -60,6 +60,8 @@ public final class ShardArchive implements Archive {
     private int ledgers;
 
     private boolean rewinding;
+    private boolean ledgerIsWrong;
+    private boolean discardDue;
     /** Orders through this position will not come from the ledger. The backlog holds all that have come after it. */
     private long copyThrough;
 
@@ -96,15 +98,19 @@ public final class ShardArchive implements Archive {
         copier = new Copier(host, loop, archivePeers, this::advance);
         archivePeers.connect(loop, peers, membership, shard);
         retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
-        loop.execute(retention::start);
+        loop.execute(() -> {
+            retention.start();
+            new Scrub(loop, workers, archivePeers, this::synced).start();
+        });
     }
 
     @Override
     public void add(PackedOrder finished) {
-        if (finished.version()
-                <= (backlog.isEmpty()
-                        ? Math.max(stored, copyThrough)
-                        : backlog.getLast().version())) {
+        if (ledgerIsWrong
+                || finished.version()
+                        <= (backlog.isEmpty()
+                                ? Math.max(stored, copyThrough)
+                                : backlog.getLast().version())) {
             return;
         }
         backlog.add(finished);
@@ -127,6 +133,7 @@ public final class ShardArchive implements Archive {
             LOG.info("Shard {} copies finished orders {} to {} from its peers", shard, held + 1, evictedThrough);
         }
         ledgers++;
+        ledgerIsWrong = false;
         stored = 0;
         checked = writes == 0 && workers.countedThrough() == 0;
         addedThrough = 0;
@@ -135,6 +142,13 @@ public final class ShardArchive implements Archive {
         copier.startAgain();
         announce();
         advance();
+    }
+
+    @Override
+    public void distrust() {
+        discardDue = true;
+        restored(copyThrough);
+        ledgerIsWrong = true;
     }
 
     @Override
@@ -190,6 +204,11 @@ public final class ShardArchive implements Archive {
     @Override
     public long lostThrough() {
         return Math.max(acceptedLossThrough, archivePeers.lostThrough());
+    }
+
+    @Override
+    public long passedLossThrough() {
+        return workers.position().lostThrough();
     }
 
     @Override
@@ -251,7 +270,10 @@ public final class ShardArchive implements Archive {
         if (writes > 0) {
             return;
         }
-        if (held < copyThrough) {
+        if (discardDue) {
+            discardDue = false;
+            rewind(0);
+        } else if (held < copyThrough) {
             copier.ask(new ArchiveMessage.WantOrders(held, copyThrough, workers.countedThrough(), checked));
         } else if (!checked) {
             checkAgainstLedger();

@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.virtual.Step;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -81,6 +82,19 @@ class OtherHistoryTest {
         a.replayed(4, range(5, 11));
 
         assertOnlyTheLogsOrders(a, 1, 11);
+    }
+
+    /** A ledger that had gone wrong stored it, and the router restarted before that was noticed. */
+    @ParameterizedTest
+    @ValueSource(ints = {5, 7, 10})
+    void anOrderWithTheSameNumberAndTimeAndOtherFillsIsReplaced(int wrong) {
+        a.add(withAWrongOne(wrong));
+        cluster.runFor(1);
+        a.restart();
+
+        a.replayed(4, range(5, 10));
+
+        a.assertHas(1, 10);
     }
 
     @ParameterizedTest
@@ -178,6 +192,12 @@ class OtherHistoryTest {
         node.add(history(through));
         cluster.world.runFor(Duration.ofSeconds(1));
         node.restart();
+    }
+
+    private static List<Order> withAWrongOne(int n) {
+        List<Order> orders = new ArrayList<>(range(1, 10));
+        orders.set(n - 1, Finished.order(n, version(n), Finished.nth(n).key(), Side.BUY, 100));
+        return orders;
     }
 
     private static List<Order> history(int through) {

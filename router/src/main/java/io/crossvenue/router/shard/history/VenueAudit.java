@@ -46,9 +46,6 @@ final class VenueAudit implements MassStatus.Reader {
     /** All orders wait for such a list, so a page should not take turns with thousands of returning streams. */
     private static final int COMPARED_PER_URGENT_STEP = 250;
 
-    /** For the gap between the log's clock and the venue's, and for children that ended after their orders. */
-    private static final long MARGIN_MICROS = 60_000_000;
-
     /** No id of ours is this long, and skipping to it would use up the ids. */
     private static final long ORDER_NUMBER_MAX = 1L << 56;
 
@@ -94,7 +91,7 @@ final class VenueAudit implements MassStatus.Reader {
         this.venue = venue;
         gateway = term.leader.gateway(venue);
         pace = new ListPace(term.nowNs());
-        keptMicros = options.retentionMillis() * 1_000 - MARGIN_MICROS;
+        keptMicros = options.retentionMillis() * 1_000 - History.LIST_MARGIN_MICROS;
         forgottenListedMax = options.forgottenListedMax();
         lastNumberBeforeTerm = ahead().lastNumber();
         foreign = new ForeignChildren(host, ahead().ids().cluster(), text -> term.alert(venue, text));
@@ -130,7 +127,7 @@ final class VenueAudit implements MassStatus.Reader {
         HistoryState.Checkpoint checkpoint = history().checkpoint(venue);
         long since = checkpoint != null
                 ? checkpoint.throughMicros()
-                : venueMicros - (term.wallMicros() - history().beganMicros()) - MARGIN_MICROS;
+                : venueMicros - (term.wallMicros() - history().beganMicros()) - History.LIST_MARGIN_MICROS;
         forgottenListed = 0;
         fromMicros = Math.max(Math.max(since, skippedToMicros), venueMicros - keptMicros);
         return fromMicros;

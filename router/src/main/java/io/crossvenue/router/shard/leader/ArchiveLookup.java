@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
@@ -31,13 +32,15 @@ public final class ArchiveLookup {
         this.host = host;
         this.term = term;
         this.archive = archive;
-        forCallers = new ArchiveReader(host, archive, Archive.Urgency.ORDER_PATH, this::evicted, term::after);
-        forLeader = new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, this::evicted, term::after);
+        forCallers =
+                new ArchiveReader(host, archive, Archive.Urgency.ORDER_PATH, this::evicted, this::history, term::after);
+        forLeader =
+                new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, this::evicted, this::history, term::after);
     }
 
     /** What the archive would say of a key that it surely lacks. Null if it has to be read. */
     Command.@Nullable Checked surelyNew(OrderKey key) {
-        long through = archive.storedThrough();
+        long through = forCallers.through();
         return through >= evicted() && !archive.mayHold(key) ? new Command.Checked(through, Holding.NONE) : null;
     }
 
@@ -50,7 +53,7 @@ public final class ArchiveLookup {
                     try {
                         then.accept(found, through);
                     } catch (Refusal refusal) {
-                        throw term.leader.ahead().history().doubting(refusal);
+                        throw history().doubting(refusal);
                     }
                 }),
                 caller::refuse);
@@ -90,5 +93,9 @@ public final class ArchiveLookup {
 
     private long evicted() {
         return term.leader.ahead().evictedThrough();
+    }
+
+    private History history() {
+        return term.leader.ahead().history();
     }
 }

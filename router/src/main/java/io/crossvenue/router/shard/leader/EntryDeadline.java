@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
  * majority of fast clocks refuses nothing once they have been set right.
  */
 public final class EntryDeadline {
+    private static final String STOP = ". Stop repeating it, and ask an operator to reconcile";
+
     private final LeaderTerm term;
     private final Archive archive;
     private final long retentionMicros;
@@ -70,10 +73,13 @@ public final class EntryDeadline {
         term.leader.propose(new Command.AdvanceClock(enterBy + 1));
         // A repeat over FIX can have a later deadline than its order, so an old one is not called new either.
         long removed = archive.removedDeadlineMicros();
-        if (enterBy <= removed || (removed > 0 && now - enterBy > retentionMicros / 2)) {
+        // Only the venues' lists can name a lost order, and they go back a little less than orders are kept.
+        long margin = ahead.history().archiveLostThrough() > 0 ? History.LIST_MARGIN_MICROS : 0;
+        if (enterBy <= removed || (removed > 0 && now - enterBy > retentionMicros / 2 - margin)) {
             throw new Refusal(
                     Kind.FORGOTTEN,
-                    "stale: it was due so long ago that its order, if it had one, may no longer be kept; none can be made now");
+                    "stale: it was due so long ago that its order, if it had one, may no longer be kept; none can be made now"
+                            + STOP);
         }
         requireNoLoss(terms);
         ahead.requireInTime(terms);
@@ -96,7 +102,8 @@ public final class EntryDeadline {
         if (unnamedMicros != 0 && terms.options().deadlineMicros() <= unnamedMicros + retentionMicros / 2) {
             throw new Refusal(
                     Kind.FORGOTTEN,
-                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now");
+                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now"
+                            + STOP);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.history.History;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.Archive;
@@ -11,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Reads the archive beside a ledger. An order is always in one of the two, but may move while a read is under way. So a
@@ -24,6 +26,7 @@ public final class ArchiveReader {
     private final Archive archive;
     private final Archive.Urgency urgency;
     private final LongSupplier evicted;
+    private final Supplier<History> history;
     private final BiConsumer<Long, Runnable> after;
 
     /** Hears a read, and the archive's position for it. */
@@ -37,12 +40,22 @@ public final class ArchiveReader {
             Archive archive,
             Archive.Urgency urgency,
             LongSupplier evicted,
+            Supplier<History> history,
             BiConsumer<Long, Runnable> after) {
         this.host = host;
         this.archive = archive;
         this.urgency = urgency;
         this.evicted = evicted;
+        this.history = history;
         this.after = after;
+    }
+
+    /**
+     * How far the archive can be believed. That is not at all while it has a gap of which the ledger has yet to hear, since a
+     * lost order would pass for one that was never made.
+     */
+    public long through() {
+        return archive.passedLossThrough() > history.get().archiveLostThrough() ? -1 : archive.storedThrough();
     }
 
     /** Once the read is no longer wanted, it ends without a word. */
@@ -57,7 +70,7 @@ public final class ArchiveReader {
             Then<T> then,
             Consumer<Refusal> failed,
             int tries) {
-        long through = archive.storedThrough();
+        long through = through();
         Runnable again = () -> {
             host.count(RouterEvent.ARCHIVE_CHECK_REPEATED);
             if (tries > 1) {

@@ -49,8 +49,13 @@ public final class ReplicaReads {
         this.sliced = sliced;
         this.committed = committed;
         this.books = books;
-        this.archive =
-                new ArchiveReader(host, archive, Archive.Urgency.BACKGROUND, committed::evictedThrough, loop::schedule);
+        this.archive = new ArchiveReader(
+                host,
+                archive,
+                Archive.Urgency.BACKGROUND,
+                committed::evictedThrough,
+                committed::history,
+                loop::schedule);
         lists = new OrderLists(host, committed, followers, this::readArchive);
     }
 

@@ -125,7 +125,7 @@ public final class Shard implements StateMachine {
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         absence = new Absence(context, loop, ids.shard(), new Standing());
-        check = new StateCheck(context, loop, replica, replication.peers(), ledger);
+        check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
         replication
                 .peers()
                 .serve(

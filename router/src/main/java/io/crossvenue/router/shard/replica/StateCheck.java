@@ -12,6 +12,7 @@ import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.router.Codec;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Inbox;
 import io.crossvenue.router.shard.leader.RouterContext;
 import java.util.LinkedHashMap;
@@ -30,8 +31,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Compares this replica's ledger with the others' at the same places in the log: after the first entry of each second by
- * the log's own times, and at the log's end while it is idle. A replica that differs from a majority leaves Raft and
- * recovers. The hashing is done on a worker, which is safe because orders and desks are immutable.
+ * the log's own times, and at the log's end while it is idle. A replica that differs from a majority leaves Raft, gives up
+ * its archive and recovers. The hashing is done on a worker, which is safe because orders and desks are immutable.
  */
 final class StateCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StateCheck.class);
@@ -42,6 +43,7 @@ final class StateCheck {
     private final RouterContext context;
     private final Loop loop;
     private final Replica replica;
+    private final Archive archive;
     private final int shard;
     private final CurrentPlacement placement;
     private final Executor worker;
@@ -58,10 +60,11 @@ final class StateCheck {
     /** The hash of a replica's ledger once it had applied this index. */
     record Point(long index, long hash) {}
 
-    StateCheck(RouterContext context, Loop loop, Replica replica, Peers peers, Ledger ledger) {
+    StateCheck(RouterContext context, Loop loop, Replica replica, Archive archive, Peers peers, Ledger ledger) {
         this.context = context;
         this.loop = loop;
         this.replica = replica;
+        this.archive = archive;
         this.ledger = ledger;
         shard = ledger.ids().shard();
         placement = peers.placement();
@@ -143,6 +146,7 @@ final class StateCheck {
             LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
             context.host().count(RouterEvent.STATE_DIFFERED);
             restored(ledger); // Nothing that was measured so far may start a second recovery.
+            archive.distrust();
             replica.rebuild("its state differs from that of a majority");
         } else if (!dissent.isEmpty() && !warned) {
             warned = true;
