@@ -31,7 +31,7 @@ again. We kept the part that is hard to get right, and replaced the part that is
 | What is committed | When a write counts as synced (`DurableLog`, `RaftSender`) |
 | When a read is confirmed | How snapshots are stored and moved (`Snapshots`) |
 
-The price is that `MicroRaftNode` uses classes in MicroRaft's `impl` package. The version is pinned, no other class does so, and
+The price is that `MicroRaftNode` and `InlineExecutor` use classes in MicroRaft's `impl` package. The version is pinned, no other class does so, and
 an upgrade means reading the handlers again and running a long `StormTest`. What remains of the library is small enough
 that writing it ourselves would be a fair alternative.
 
@@ -39,6 +39,7 @@ that writing it ourselves would be a fair alternative.
 | Trap | Answer |
 |---|---|
 | It catches whatever a state machine or transport throws, and goes on. | Both only queue. The calls are made after it returns, so a failure halts the process. `StormTest` fails on any error that it logs. |
+| It also catches what its own handlers throw. | That [halts the process](bug-microraft-swallows-failures.md) too. |
 | A follower that lost entries is stuck for the rest of the term. | The leader forgets a follower's position whenever its link opens or closes. |
 | It steps back one entry for each round trip. | The follower says where its log ends, or else how far it is committed. |
 | It throws if elected with a full log. | Its ring has room for twice our limit on pending entries, plus what was restored. |

@@ -21,5 +21,5 @@ encoding, so a component that is added later is covered without anybody's rememb
 
 ## What it does not catch
 
-A bug that all replicas share; a difference for which there is no majority, which is only logged; and finished orders that a wrong
-replica had already put in its archive.
+A bug that all replicas share; a difference for which there is no majority, which is only logged; and a wrong order that leaves the ledger
+between two hashes. A replica that is caught [gives up its archive](bug-diverged-replica-keeps-its-archive.md).

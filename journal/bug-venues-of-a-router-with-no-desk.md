@@ -1,0 +1,12 @@
+# A router with no desk went by its file's venues alone
+
+**Found by** a developer, writing the test that [the wait for every venue](waiting-for-every-venue.md) lacked.
+
+**How it showed.** The folders that `init` made were restored with a file that lacked a venue. The desk opened without that venue's list, and a forgotten order traded again.
+A router on a folder with no `known-venues`, as 0.3.0 leaves it, started with no majority. Its pull reported no failure, and left out a venue that its file lacked.
+
+**Fix.** A shard 0 with no desk also waits for the venues of `first-desk`. A router that has never heard the desk's venues pulls those of its file, and reports that there may be others, so the command exits 1.
+
+**Cost.** Such a pull exits 1 even if the file is complete. Reading the desk from the old log instead would show only the venues as of its last snapshot.
+
+**Tests.** `VenueMissingFromFileTest` and `PullTest.aRouterThatHasNeverHeardTheDesksVenuesPullsThoseOfItsFileAndDoesNotCallThatAll`.
