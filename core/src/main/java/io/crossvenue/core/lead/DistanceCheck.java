@@ -30,7 +30,7 @@ final class DistanceCheck {
                                 + contract);
             }
         }
-        LastMarket last = ledger.lastMarket(contract);
+        LastMarket last = MarketMemory.logged(ledger, liquidity, contract);
         if (last != null) {
             boolean buysYes = terms.outcome().side(terms.side(), Outcome.YES) == Side.BUY;
             requireNear(Outcome.YES.price(buysYes ? last.toBuy() : last.toSell(), terms.outcome()), terms, allowed);

@@ -4,12 +4,15 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.LastMarket;
+import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Logs each contract's {@link LastMarket} within a second of its first quote, and then every ten seconds if it has moved. */
 final class MarketMemory {
@@ -28,6 +31,16 @@ final class MarketMemory {
         this.time = time;
     }
 
+    /** Null if there is none, or if all the listings that it came from have been replaced or removed. */
+    static @Nullable LastMarket logged(Ledger ledger, Liquidity liquidity, String contract) {
+        LastMarket last = ledger.lastMarket(contract);
+        return last != null
+                        && liquidity.books(contract).stream()
+                                .anyMatch(book -> last.shownBy().contains(LastMarket.mark(book.listing())))
+                ? last
+                : null;
+    }
+
     void start() {
         time.after(PASS_EVERY_NS, () -> {
             boolean refresh = ++passes % PASSES_PER_REFRESH == 0;
@@ -40,11 +53,11 @@ final class MarketMemory {
         List<LastMarket> moved = new ArrayList<>();
         for (int taken = 0; taken < CONTRACTS_PER_STEP && contracts.hasNext(); taken++) {
             String contract = contracts.next().name();
-            LastMarket logged = proposals.ledger().lastMarket(contract);
+            LastMarket logged = logged(proposals.ledger(), liquidity, contract);
             if (!liquidity.books(contract).isEmpty() && (refresh || logged == null)) {
                 OptionalInt toBuy = new MarketPrice(liquidity, contract, Outcome.YES, Side.BUY).seen();
                 OptionalInt toSell = new MarketPrice(liquidity, contract, Outcome.YES, Side.SELL).seen();
-                LastMarket now = new LastMarket(contract, toBuy.orElse(0), toSell.orElse(0));
+                LastMarket now = new LastMarket(contract, toBuy.orElse(0), toSell.orElse(0), quoted(contract));
                 if (toBuy.isPresent() && toSell.isPresent() && !now.equals(logged)) {
                     moved.add(now);
                 }
@@ -57,5 +70,13 @@ final class MarketMemory {
             start();
         }
         return contracts.hasNext();
+    }
+
+    private List<Long> quoted(String contract) {
+        return liquidity.books(contract).stream()
+                .filter(book -> Stream.of(Side.values())
+                        .anyMatch(side -> book.bestPrice(side) != 0 || book.lastPrice(side) != 0))
+                .map(book -> LastMarket.mark(book.listing()))
+                .toList();
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -11,6 +12,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -21,6 +23,7 @@ import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The limit on distance is 0.05, and the market is at 0.38 to 0.40 in the prices of the order's side. */
@@ -91,6 +94,39 @@ class DistanceCheckTest {
         shard.waitMillis(1_000);
         shard.a.asks(2_000, 100);
         shard.waitMillis(10_000);
+        shard.restartOnEmptyBooks();
+
+        assertThatThrownBy(() -> shard.submit(buy(10, 4_000))).hasMessageContaining("from the market at 0.20");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"OTHER, YES, C, false", "C.A, NO, C, false", "OTHER, YES, OTHER, false", "C.A, YES, OTHER, true"})
+    void theLoggedPriceCountsWhileAListingThatShowedItIsLeft(
+            String onA, Outcome listedOnA, String onB, boolean counts) {
+        shard.a.asks(4_000, 100);
+        shard.waitMillis(1_000);
+        List<Listing> listings = List.of(new Listing("A", onA, listedOnA), new Listing("B", onB, Outcome.YES));
+        shard.change(new DeskChange.PutContracts(List.of(new Contract("C", "", listings))));
+        shard.restartOnEmptyBooks();
+
+        Throwable refusal = catchThrowable(() -> shard.submit(buy(10, 9_000)));
+
+        if (counts) {
+            assertThat(refusal).hasMessageContaining("from the market at 0.40");
+        } else {
+            assertThat(refusal).isNull();
+        }
+    }
+
+    @Test
+    void aNewSymbolsFirstPriceIsLoggedWithinASecond() {
+        shard.a.asks(4_000, 100);
+        shard.waitMillis(1_000);
+        shard.change(new DeskChange.PutContracts(List.of(new Contract(
+                "C", "", List.of(new Listing("A", "OTHER", Outcome.YES), new Listing("B", "C", Outcome.YES))))));
+        shard.restartOnEmptyBooks();
+        shard.a.asks(2_000, 100);
+        shard.waitMillis(1_000);
         shard.restartOnEmptyBooks();
 
         assertThatThrownBy(() -> shard.submit(buy(10, 4_000))).hasMessageContaining("from the market at 0.20");
