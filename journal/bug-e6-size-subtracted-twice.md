@@ -14,6 +14,6 @@ A share that would take size in doubt waits for the feed: see [price-first.md](p
 The brute-force test found two more. A feed can show a cancel before its confirmation comes, so a child that is being cancelled is in doubt too. And a colleague that had gone
 unanswered for 250 ms could not step aside, which is ordinary on a venue that has just slowed. That is now a second.
 
-**Left as it was.** The merged book's `own` still counts a child that the feed has yet to show. If another firm fills a resting child and its report is late, that size counts as the desk's until the report or a query's answer comes.
+**Left as it was.** The merged book's `own` was [mended later](bug-own-counts-an-unshown-child.md). If another firm fills a resting child and its report is late, that size counts as the desk's until the report or a query's answer comes.
 
 **Tests.** `SharedLevelTest`, `ClaimsTest` and `BestSplitTest`.

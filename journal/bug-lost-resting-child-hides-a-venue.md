@@ -10,6 +10,12 @@
 
 The first fix still asked for the time of a cancel, so it left out orders with `workForMs: 0`. A second tester found that.
 
-**Cost.** If the child arrives just then, the venue cancels one of the two. On a venue with no such rule, or while another firm shows that very price, the size stays hidden.
+The second still needed an empty level, so another firm's order at that very price hid the venue again. The venue's own "not found" now serves as well, if it holds as of a second after the child left.
+From then on none of the level's size counts as the child's, until it is acknowledged. Its price stays reserved.
 
-**Test.** `OwnOrdersTest.aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere`.
+**Cost.** If the child arrives just then, the venue cancels one of the two.
+
+**What has no fix.** On a venue with no rule against self-trades, the size stays hidden until an operator has settled the child. The child can arrive just ahead of any taker, whatever the book and the venue said before,
+and the two would then trade with each other.
+
+**Tests.** The four of a lost child in `OwnOrdersTest`.

@@ -54,3 +54,4 @@ Children can still exceed the displayed size if one takes over two usual round t
 
 A stricter audit showed an `ioc` order that ended short while two earlier ones held a busy venue's size, and then filled elsewhere. They left only because another venue had become as cheap, which is a move of the market.
 On still books a waiting share always takes what it holds, so a later order that waited for it would gain nothing, and would stand up to 2 s behind every busy venue. That was not built. `BusyVenueTest` holds the later order to going on at once.
+An order with nothing else to take [now does wait](bug-waiting-share-hides-size.md).

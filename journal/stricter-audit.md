@@ -24,8 +24,7 @@ A real run has no such record, and a crowded machine stalls unseen. Counting fro
 - [A cancel that overtook its child](bug-cancel-overtakes-child.md) was not repeated for seconds.
 - [A lost report](bug-first-query-after-a-slow-spell.md) was first asked about after 8 s.
 - A fill was booked at its corrected price, on a venue that lists corrections, after an answer that was older than the fill. That code was [replaced](bug-d7-price-before-its-fill.md) meanwhile.
-- **Open:** a share that waits for a busy venue claims its size as certain. A later `ioc` order then ends without it, although the first may go elsewhere. The check excuses a venue near its limit, so it seldom shows this.
-  `BusyVenueTest` has it, marked as expected to fail. Letting later orders doubt that claim was tried, and makes each of them wait behind the busy venue. One order in a simulated `sick-venue` was blamed, probably for this.
+- [A waiting share's claim](bug-waiting-share-hides-size.md) made a later `ioc` order end without that size. The check excuses a venue near its limit, so it seldom showed this.
 
 ## Where the first version was wrong
 Each of these was traced in a seed before the rule changed.

@@ -56,6 +56,9 @@ final class ChildWatch extends Inquiry {
     /** Its venue has not found it, and can never rule out that it is on its way. */
     boolean beyondProof;
 
+    /** Its venue did not have it long after it should have arrived. That means nothing once it is acknowledged. */
+    boolean absent;
+
     long proposedNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;

@@ -67,6 +67,9 @@ public final class Gateway {
         /** One of the order's children has now waited long for an answer, or has had one. */
         void waitChanged(long order);
 
+        /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
+        void absent(long order, String childId);
+
         void committed(long tookNs);
 
         void count(RoutingEvent event);
@@ -228,6 +231,12 @@ public final class Gateway {
     /** Whether this leader has lately taken the venue's "not found" for the child as final. */
     public boolean gaveUp(String childId) {
         return poller.finality.givenUp.contains(childId);
+    }
+
+    /** Whether the venue has said, long after the child left, that it does not have it, and nothing else since. */
+    public boolean absent(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        return watch != null && watch.absent && !watch.acknowledged;
     }
 
     public boolean cancelling(String childId) {

@@ -120,6 +120,11 @@ final class ReplyJudge {
         } else {
             watch.beyondProof = !watch.acknowledged && !poller.finality.cannotArrive(watch, Long.MAX_VALUE);
             listener.count(RoutingEvent.NOT_FOUND_INCONCLUSIVE);
+            long lagNs = (answer.atMicros() - answer.asOfMicros()) * 1_000;
+            if (ours && watch.beyondProof && !watch.absent && watch.waitedNs(time.nowNs()) - lagNs > Gateway.STUCK_NS) {
+                watch.absent = true;
+                listener.absent(watch.order, answer.childId());
+            }
         }
     }
 

@@ -38,7 +38,17 @@ final class ChildEffects {
     /** The child's venue has told of it for the first time, and it is open. */
     void acknowledged(Order order, Child child, Moment when) {
         if (child.intent().resting()) {
-            bookOf(order, child).arrives(child.id(), when.venueMicros(), when.venueMicros());
+            OwnBook book = bookOf(order, child);
+            book.resize(Liquidity.ownChild(order, child), child.atRisk());
+            book.arrives(child.id(), when.venueMicros(), when.venueMicros());
+            liquidity.restingSizes.acknowledged(order, child);
+        }
+    }
+
+    /** Its venue does not have the child, so none of the size at its price is the child's. It keeps that price. */
+    void absent(Order order, Child child) {
+        if (child.intent().resting()) {
+            bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
         }
     }
 

@@ -143,6 +143,15 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
+    public void absent(long number, String childId) {
+        Order order = proposals.ledger().orders().byNumber(number);
+        Child child = order == null ? null : order.child(childId);
+        if (order != null && child != null) {
+            routing.effects.absent(order, child);
+        }
+    }
+
+    @Override
     public void committed(long tookNs) {
         routing.committed(tookNs);
     }

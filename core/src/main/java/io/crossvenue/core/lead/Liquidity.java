@@ -15,6 +15,7 @@ import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
@@ -284,7 +285,21 @@ final class Liquidity {
     /** Other firms' free size on one book, as if none of the desk's own orders were in its way. */
     @Nullable
     Offer offerBehindOwn(Book book, Terms terms, long wanted, @Nullable Turn doubting) {
-        return offer(book, terms, wanted, terms.yesSide() == Side.BUY ? Dollars.ONE : 0, doubting);
+        return offer(book, terms, wanted, anyPrice(terms.yesSide()), doubting);
+    }
+
+    /** Whether the order could use size that others hold while they wait, for the venue or for colleagues to step aside. */
+    boolean heldByOthers(Book book, Order order) {
+        Terms terms = order.terms();
+        Side taker = terms.yesSide();
+        OwnBook ours = own(book);
+        Offer.FreeSize released = (price, shown) -> ours.freeSizeOnceReleased(taker, price, shown);
+        return ours.hasClaims(taker)
+                && Offer.of(book, rules(book), terms, order.free(), anyPrice(taker), released) != null;
+    }
+
+    private static int anyPrice(Side taker) {
+        return taker == Side.BUY ? Dollars.ONE : 0;
     }
 
     private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach, @Nullable Turn doubting) {
@@ -394,6 +409,7 @@ final class Liquidity {
         Own ours = ownChild(order, child);
         own(order.key().contract()).add(ours, ours.resting() ? child.atRisk() : 0);
         if (ours.resting()) {
+            restingSizes.opened(order, child);
             for (Book book : books(order.key().contract())) {
                 if (book.venue().equals(ours.venue())) {
                     book.watchLevel(ours.side(), ours.price());
@@ -406,12 +422,14 @@ final class Liquidity {
     /** Undoes {@link #opened}. */
     void closed(Order order, Child child) {
         own(order.key().contract()).remove(ownChild(order, child));
+        restingSizes.closed(child);
     }
 
     /** Call it after each change to an order that may have resting children. */
     void resized(Order order) {
         for (Child child : order.unsettledChildren()) {
-            if (child.intent().resting() && (child.filled() > 0 || order.amendmentCount() > 0)) {
+            boolean mayBeReduced = order.amendmentCount() > 0 && child.state() != ChildState.PENDING;
+            if (child.intent().resting() && (child.filled() > 0 || mayBeReduced)) {
                 own(order.key().contract()).on(child.venue()).resize(ownChild(order, child), child.atRisk());
             }
         }

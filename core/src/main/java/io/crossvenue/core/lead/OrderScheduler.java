@@ -47,12 +47,19 @@ final class OrderScheduler {
                 && mayTake(order, work, book);
     }
 
-    /** Whether a venue that should soon take children again has size for the order, however many others wait for it. */
+    /**
+     * Whether a venue that should soon take children again has size for the order, however many others wait for it, or
+     * another order holds size that it may yet give up.
+     */
     boolean hasSizeToAwait(Order order, OrderWork work) {
         Predicate<Book> awaited = book -> liquidity.expected(book) && mayTake(order, work, book);
+        Predicate<Book> held = book -> liquidity.heldByOthers(book, order)
+                && (liquidity.ready(book) || liquidity.expected(book))
+                && mayTake(order, work, book);
         return !liquidity
-                .offers(order.key().contract(), order.terms(), order.free(), awaited, null)
-                .isEmpty();
+                        .offers(order.key().contract(), order.terms(), order.free(), awaited, null)
+                        .isEmpty()
+                || liquidity.books(order).stream().anyMatch(held);
     }
 
     private boolean mayTake(Order order, OrderWork work, Book book) {

@@ -9,13 +9,18 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.plan.OwnSizes;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The desk's own size on the books, for those who read them. Most of it is in the leader's or the standby's indexes. This adds
- * what a standby leaves out of those, and the children that have ended but which a feed may still show.
+ * what a standby leaves out of those and the children that have ended but which a feed may still show, and leaves out the
+ * children that a feed has yet to show.
  */
 final class RestingSizes {
     /** A feed that is further behind than this is out of use, or its venue's clock is not ours. */
@@ -24,13 +29,80 @@ final class RestingSizes {
     /** By contract and number, the open standing orders that a standby has not indexed. */
     private final Map<String, Map<Long, Order>> moving = new HashMap<>();
 
-    private final Deque<Ended> ended = new ArrayDeque<>();
+    /** By id, the resting children in the indexes that their venues have yet to acknowledge. */
+    private final Map<String, Pending> pending = new LinkedHashMap<>();
+
+    private final Deque<Change> joined = new ArrayDeque<>();
+    private final Deque<Change> ended = new ArrayDeque<>();
     private final Liquidity liquidity;
 
-    /** Size of a child that left its venue's book at that time. */
-    private record Ended(Order order, Child child, long size, long atMicros) {}
+    private record Pending(Order order, Child child) {}
+
+    /** Size of a child that had joined or left its venue's book by that time. */
+    private record Change(Order order, Child child, long size, long atMicros) {}
 
     private record Place(String venue, Side side, int price) {}
+
+    /** How one contract's own sizes differ from the indexes. */
+    private final class Reading implements OwnSizes {
+        private final String contract;
+        private final long wallMicros;
+        private final Map<Place, Long> more = new HashMap<>();
+
+        /** The sizes of the children that may have just arrived. A feed names no orders, so each counts if its level can hold it. */
+        private final Map<Place, List<Long>> arriving = new HashMap<>();
+
+        Reading(String contract, long wallMicros) {
+            this.contract = contract;
+            this.wallMicros = wallMicros;
+        }
+
+        @Override
+        public long at(Book book, Side maker, int price) {
+            OwnLevel level = liquidity.own(book).restingAt(maker, price);
+            long size = level == null ? 0 : level.total();
+            if (more.isEmpty()) {
+                return size;
+            }
+            Place place = new Place(book.venue(), maker, price);
+            size = Math.max(0, size + more.getOrDefault(place, 0L));
+            for (long each : arriving.getOrDefault(place, List.of())) {
+                size += size + each <= book.side(maker).sizeAt(price) ? each : 0;
+            }
+            return size;
+        }
+
+        /** Null for another contract's child. */
+        @Nullable
+        Book bookOf(Order order, Child child) {
+            return order.key().contract().equals(contract) ? liquidity.bookOf(order, child) : null;
+        }
+
+        boolean feedIsBefore(Change change) {
+            Book book = bookOf(change.order, change.child);
+            return book != null && book.feed().caughtUpMicros() < change.atMicros;
+        }
+
+        void add(Order order, Child child, long size) {
+            if (child.intent().resting()) {
+                more.merge(placeOf(order, child), size, Long::sum);
+            }
+        }
+
+        /** So much of what has been counted may not be on the feed yet. It is not if the feed is older than the child. */
+        void doubt(Order order, Child child, long size) {
+            Book book = bookOf(order, child);
+            if (book == null || !child.intent().resting()) {
+                return;
+            }
+            add(order, child, -size);
+            long feedMicros = book.feed().caughtUpMicros();
+            if (feedMicros >= child.createdAtMicros() || wallMicros - feedMicros > SHOWN_FOR_MICROS) {
+                arriving.computeIfAbsent(placeOf(order, child), place -> new ArrayList<>())
+                        .add(size);
+            }
+        }
+    }
 
     RestingSizes(Liquidity liquidity) {
         this.liquidity = liquidity;
@@ -39,22 +111,43 @@ final class RestingSizes {
     /** Good until the ledger or the books next change. */
     OwnSizes of(String contract, long wallMicros) {
         dropOld(wallMicros);
-        Map<Place, Long> more = new HashMap<>();
+        Reading reading = new Reading(contract, wallMicros);
+        ended.stream().filter(reading::feedIsBefore).forEach(gone -> reading.add(gone.order, gone.child, gone.size));
+        joined.stream().filter(reading::feedIsBefore).forEach(come -> reading.doubt(come.order, come.child, come.size));
         for (Order order : moving.getOrDefault(contract, Map.of()).values()) {
-            order.unsettledChildren().forEach(child -> add(more, order, child, child.atRisk()));
-        }
-        for (Ended gone : ended) {
-            Child child = gone.child;
-            Book book = gone.order.key().contract().equals(contract) ? liquidity.bookOf(gone.order, child) : null;
-            if (book != null && book.feed().caughtUpMicros() < gone.atMicros) {
-                add(more, gone.order, child, gone.size);
+            for (Child child : order.unsettledChildren()) {
+                reading.add(order, child, child.atRisk());
+                if (child.state() == ChildState.PENDING) {
+                    reading.doubt(order, child, child.atRisk());
+                }
             }
         }
-        return (book, maker, price) -> {
-            OwnLevel level = liquidity.own(book).restingAt(maker, price);
-            return (level == null ? 0 : level.total())
-                    + (more.isEmpty() ? 0 : more.getOrDefault(new Place(book.venue(), maker, price), 0L));
-        };
+        for (Pending each : pending.values()) {
+            Book book = reading.bookOf(each.order, each.child);
+            if (book != null) {
+                reading.doubt(
+                        each.order, each.child, liquidity.own(book).sizeOf(Liquidity.ownChild(each.order, each.child)));
+            }
+        }
+        return reading;
+    }
+
+    /** A resting child has gone into the indexes. */
+    void opened(Order order, Child child) {
+        if (child.state() == ChildState.PENDING) {
+            pending.put(child.id(), new Pending(order, child));
+        }
+    }
+
+    void closed(Child child) {
+        pending.remove(child.id());
+    }
+
+    void acknowledged(Order order, Child child) {
+        pending.remove(child.id());
+        if (child.intent().resting()) {
+            note(joined, new Change(order, child, child.atRisk(), child.acknowledgedAtMicros()));
+        }
     }
 
     /** Whether a standby has this standing order's children in its indexes, or needs none there. */
@@ -69,15 +162,17 @@ final class RestingSizes {
         }
     }
 
-    /** Notes the resting children that have ended or been reduced between two states of an order. */
+    /** Notes the resting children that have been acknowledged, reduced or ended between two states of an order. */
     void changed(Order before, Order after) {
         for (Child was : before.unsettledChildren()) {
             Child child = after.child(was.id());
             if (child != null && child.state().ended() && !was.state().ended()) {
                 ended(after, child);
+            } else if (child != null && was.state() == ChildState.PENDING && child.state() == ChildState.WORKING) {
+                acknowledged(after, child);
             } else if (child != null && child.intent().size() < was.intent().size()) {
-                left(new Ended(
-                        after, child, was.intent().size() - child.intent().size(), after.updatedAtMicros()));
+                long less = was.intent().size() - child.intent().size();
+                note(ended, new Change(after, child, less, after.updatedAtMicros()));
             }
         }
     }
@@ -85,13 +180,13 @@ final class RestingSizes {
     void ended(Order order, Child child) {
         if (child.intent().resting() && child.acknowledgedAtMicros() != 0) {
             long size = child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled());
-            left(new Ended(order, child, size, child.endedAtMicros()));
+            note(ended, new Change(order, child, size, child.endedAtMicros()));
         }
     }
 
-    private void left(Ended size) {
-        dropOld(size.atMicros);
-        ended.add(size);
+    private void note(Deque<Change> changes, Change change) {
+        dropOld(change.atMicros);
+        changes.add(change);
     }
 
     /** A leader indexes every order. */
@@ -100,15 +195,18 @@ final class RestingSizes {
     }
 
     private void dropOld(long nowMicros) {
-        while (!ended.isEmpty() && Math.abs(nowMicros - ended.element().atMicros) > SHOWN_FOR_MICROS) {
-            ended.remove();
+        dropOld(joined, nowMicros);
+        dropOld(ended, nowMicros);
+    }
+
+    private static void dropOld(Deque<Change> changes, long nowMicros) {
+        while (!changes.isEmpty() && Math.abs(nowMicros - changes.element().atMicros) > SHOWN_FOR_MICROS) {
+            changes.remove();
         }
     }
 
-    private static void add(Map<Place, Long> sizes, Order order, Child child, long size) {
+    private static Place placeOf(Order order, Child child) {
         Own own = Liquidity.ownChild(order, child);
-        if (own.resting()) {
-            sizes.merge(new Place(own.venue(), own.side(), own.price()), size, Long::sum);
-        }
+        return new Place(own.venue(), own.side(), own.price());
     }
 }

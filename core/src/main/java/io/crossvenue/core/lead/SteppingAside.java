@@ -355,13 +355,14 @@ final class SteppingAside {
         return liquidity.gateway(book).waitedNs(child.id()) > Gateway.STUCK_NS + slowRoundTripNs(book);
     }
 
-    /** The book shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
+    /** The book or the venue shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
     private boolean neverArrived(Book book, Own child) {
+        Gateway gateway = liquidity.gateway(book);
         Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
         return unanswered != null
                 && unanswered.state() == ChildState.PENDING
-                && book.side(child.side()).sizeAt(child.price()) == 0
-                && liquidity.gateway(book).preventsSelfTrades();
+                && (gateway.absent(child.id()) || book.side(child.side()).sizeAt(child.price()) == 0)
+                && gateway.preventsSelfTrades();
     }
 
     /** How long it should take to have so many cancels confirmed. */

@@ -99,7 +99,7 @@ final class WaitingShares {
         fallback.forEach(leg -> liquidity.claim(owner(order), work.turn, order, leg));
     }
 
-    /** Keeps a leg whose venue cannot take a child yet. Nothing about it is in doubt, so no other order waits for it. */
+    /** Keeps a leg whose venue cannot take a child yet. Only an order with nothing else to take waits behind it. */
     void awaitVenue(Order order, OrderWork work, Offer leg) {
         lookAgain(order, work);
         liquidity.claim(owner(order), null, order, leg);

@@ -28,6 +28,8 @@ final class Claims {
     private enum Kind {
         /** It hides its size. */
         SIZE,
+        /** It hides its size, for an order that cannot send its child yet and may never. */
+        HELD,
         /** It hides all that there is, at its price and at every better one. */
         ALL,
         /** It hides nothing. A resting child of this size counts as the desk's own, and may not be on the feed. */
@@ -84,8 +86,11 @@ final class Claims {
 
         private void count(int sign) {
             totals.claims += sign;
-            if (kind == Kind.SIZE) {
+            if (kind == Kind.SIZE || kind == Kind.HELD) {
                 totals.sizes.add(cost, sign * size);
+                if (kind == Kind.HELD) {
+                    totals.held.add(cost, sign * size);
+                }
             } else if (kind == Kind.ALL) {
                 totals.gone.add(cost, sign);
                 if (!mayBeDoubted()) {
@@ -98,6 +103,8 @@ final class Claims {
     /** One side's claims, by their price as a cost to the taker. */
     private static final class Totals {
         final PriceTotals sizes = new PriceTotals();
+        /** The part of the sizes that is {@link Kind#HELD}. */
+        final PriceTotals held = new PriceTotals();
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
 
@@ -108,7 +115,8 @@ final class Claims {
     }
 
     void claim(String owner, @Nullable Turn turn, Side taker, int price, long size) {
-        own(owner, new Claim(totals(taker), Kind.SIZE, taker.cost(price), size, turn, NEVER));
+        Kind kind = turn == null ? Kind.HELD : Kind.SIZE;
+        own(owner, new Claim(totals(taker), kind, taker.cost(price), size, turn, NEVER));
     }
 
     void markUnshown(String owner, Side taker, int price, long size) {
@@ -160,6 +168,11 @@ final class Claims {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
         return totals.gone.reaches(cost) ? 0 : Math.max(0, displayed - totals.sizes.at(cost));
+    }
+
+    /** How much is claimed without a turn. */
+    long held(Side taker, int price) {
+        return totals(taker).held.at(taker.cost(price));
     }
 
     /**

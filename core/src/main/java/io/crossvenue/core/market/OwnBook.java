@@ -182,7 +182,13 @@ public final class OwnBook {
         return unclaimed(taker, price, othersSize(taker.opposite(), price, displayed));
     }
 
-    /** The same, with all the size that is in doubt for the asker. */
+    /** The same if the orders that hold size there without a turn gave it up. It is 0 if none does. */
+    public long freeSizeOnceReleased(Side taker, int price, long displayed) {
+        long held = claims == null ? 0 : claims.held(taker, price);
+        return held == 0 ? 0 : unclaimed(taker, price, othersSize(taker.opposite(), price, displayed) + held);
+    }
+
+    /** The same as {@link #freeSize}, with all the size that is in doubt for the asker. */
     public long freeSizeAtMost(Turn asker, Side taker, int price, long displayed, VenueBooks feed) {
         if (claims == null) {
             return freeSize(taker, price, displayed);

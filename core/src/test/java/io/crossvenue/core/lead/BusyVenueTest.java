@@ -27,7 +27,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A offers 100 at 0.50 and is out of messages. B offers plenty at 0.70. */
 class BusyVenueTest {
@@ -42,9 +41,6 @@ class BusyVenueTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A share that waits for a venue claims its size as certain, so a later order ends without it",
-            withExceptions = AssertionError.class)
     void aLaterOrderGetsTheSizeThatAWaitingShareLeaves() {
         Terms terms = terms(BUY, 100, 6_000, TimeInForce.IOC);
         shard.submit(terms);
@@ -58,6 +54,37 @@ class BusyVenueTest {
         shard.waitMillis(3_000);
 
         assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"IOC", "GTC"})
+    void aLaterOrderGetsTheSizeOfAWaitingShareThatIsCancelled(TimeInForce timeInForce) {
+        long first = shard.submit(terms(BUY, 100, 6_000, timeInForce));
+        long second = shard.submit(terms(BUY, 100, 6_000, IOC));
+        stayBusyFor(200);
+
+        shard.cancel(first);
+        shard.waitMillis(2_000);
+
+        assertThat(venuesOf(second)).containsExactly("A");
+    }
+
+    @Test
+    void aLaterOrderEndsOnceTheWaitingShareHasTakenTheSizeAndAtOnceIfItIsPastItsLimit() {
+        shard.submit(terms(BUY, 100, 6_000, IOC));
+        long second = shard.submit(terms(BUY, 100, 6_000, IOC));
+        long timid = shard.submit(terms(BUY, 100, 4_900, IOC));
+        shard.waitMillis(10);
+        assertThat(shard.order(timid).stop()).isEqualTo(Stop.NO_LIQUIDITY);
+
+        while (shard.a.orders.isEmpty()) {
+            assertThat(shard.order(second).stop()).isNull();
+            shard.waitMillis(1);
+        }
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.waitMillis(10);
+
+        assertThat(shard.order(second).stop()).isEqualTo(Stop.NO_LIQUIDITY);
     }
 
     @ParameterizedTest

@@ -13,7 +13,6 @@ import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
@@ -22,6 +21,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Note;
@@ -31,17 +31,17 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.BookCopy;
-import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The desk's own orders neither hide a venue nor cross each other. */
 class OwnOrdersTest {
@@ -88,29 +88,85 @@ class OwnOrdersTest {
                 .containsExactly("asked 1 of the desk's resting orders on A to step aside, to save 349.30");
     }
 
+    @Test
+    void aLaterOrderGetsTheSizeThatATakerLeavesWhileItWaitsForAColleague() {
+        shard.a.asks(5_500, 10_000);
+        shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.a.asks(5_400, 1);
+        shard.a.feedCatchesUp();
+        long first = shard.submit(terms(BUY, 10_000, 7_500, IOC));
+        long second = shard.submit(terms(BUY, 100, 7_500, IOC));
+        shard.waitMillis(10);
+
+        shard.cancel(first);
+        shard.waitMillis(10);
+        shard.a.reports(CANCELLED, 0);
+        shard.waitMillis(10);
+
+        assertThat(shard.order(second).children())
+                .extracting(child -> child.intent().price())
+                .containsExactly(5_500);
+    }
+
+    /** A status that lags by 5 s says nothing of the child. */
     @ParameterizedTest
-    @CsvSource({"0, 5000, 5500", "0, 0, 5500", "1, 5000, 6200"})
-    void aTakerPassesALostChildOnlyIfTheBookShowsThatItIsNotThere(int shown, int workForMillis, int price) {
-        assertThat(pricesTakenBesideALostChild(shown, workForMillis)).containsExactly(price);
+    @CsvSource({
+        "0, 5000, 5000, 5500",
+        "0, 5000, 0, 5500",
+        "1, 5000, 5000, 6200",
+        "500, 5000, 5000, 6200",
+        "1, 0, 5000, 5500",
+        "500, 0, 5000, 5500",
+        "500, 0, 0, 5500"
+    })
+    void aTakerPassesALostChildOnlyIfTheBookOrTheVenueShowsThatItIsNotThere(
+            int shown, int statusLagMillis, int workForMillis, int price) {
+        loseASellOf(1, Guarantees.ALL, statusLagMillis);
+
+        assertThat(pricesTakenBeside(shown, workForMillis)).containsExactly(price);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLostChildHidesNoSizeThatAnotherFirmShowsAtItsPrice(boolean amended) {
+        long lost = loseASellOf(1_000, Guarantees.ALL, 0);
+        if (amended) {
+            shard.amend(lost, new Amendment("bolder", 1_000, 5_300));
+        }
+
+        assertThat(pricesTakenBeside(1_000, 5_000)).containsExactly(5_400);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A book does not say whose size it shows, so the lost child may be part of it",
-            withExceptions = MultipleFailuresError.class)
-    void aLostChildHidesNoSizeThatAnotherFirmShowsAtItsPrice() {
-        List<Integer> prices = pricesTakenBesideALostChild(500, 5_000);
+    void aLostChildThatArrivesIsTheDesksOwnAgain() {
+        loseASellOf(1_000, Guarantees.ALL, 0);
+        shard.a.reports(WORKING, 0);
 
-        assertSoftly(promise -> promise.assertThat(prices).containsExactly(5_500));
+        assertThat(pricesTakenBeside(1_000, 0)).containsExactly(6_200);
+        assertThat(shard.leader.liquidity.own(shard.market.books("C").get(0)).othersSize(SELL, 5_400, 1_000))
+                .isZero();
     }
 
-    private List<Integer> pricesTakenBesideALostChild(int shown, int workForMillis) {
+    @Test
+    void noTakerPassesALostChildWhereTheTwoCouldTrade() {
+        loseASellOf(1, Guarantees.NONE, 0);
+
+        assertThat(pricesTakenBeside(500, 5_000)).containsExactly(6_200);
+    }
+
+    private long loseASellOf(long size, Guarantees guarantees, int statusLagMillis) {
         shard = new TestShard(Finality.NONE);
-        shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        shard.a.guarantees = guarantees;
+        long order = shard.submit(on("A", terms(SELL, size, 5_400, GTC)));
         for (int look = 0; look < 50; look++) {
             shard.waitMillis(100);
-            shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
+            shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), statusLagMillis);
         }
+        return order;
+    }
+
+    private List<Integer> pricesTakenBeside(int shown, int workForMillis) {
         shard.a.asks(5_400, shown);
         shard.a.asks(5_500, 1_000);
         shard.b.asks(6_200, 1_000);
@@ -372,28 +428,70 @@ class OwnOrdersTest {
         assertThat(shard.b.child().price()).isEqualTo(6_100);
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A child counts from its acknowledgement, which can come before the feed shows it",
-            withExceptions = MultipleFailuresError.class)
-    void theMergedBookCallsNoOtherFirmsSizeTheDesksOwn() {
-        shard.a.asks(5_400, 40);
+    @ParameterizedTest
+    @CsvSource({"40, false", "40, true", "400, false", "400, true"})
+    void theMergedBookCallsNoOtherFirmsSizeTheDesksOwn(long others, boolean acknowledged) {
+        shard.a.asks(5_400, others);
         shard.a.feedCatchesUp();
         shard.waitMillis(10);
         shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
-        shard.a.reports(WORKING, 0);
         assertThat(shard.a.child().price()).isEqualTo(5_400);
+        shard.waitMillis(4);
+        if (acknowledged) {
+            shard.a.reports(WORKING, 0);
+        }
+        assertThat(othersOnTheBestOffer()).containsOnly(others);
 
+        shard.a.asks(5_400, others + 100);
+        shard.market.feed("A").caughtUp(shard.a.now() - 2_000);
+        assertThat(othersOnTheBestOffer()).containsOnly(others);
+
+        shard.a.reports(WORKING, 0);
+        shard.a.feedCatchesUp();
+        assertThat(othersOnTheBestOffer()).containsOnly(others);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, -45_000_000})
+    void aChildOnItsWayIsNoPartOfALevelThatCouldNotHoldIt(long clockOffsetMicros) {
+        shard.a.clockOffsetMicros = clockOffsetMicros;
+        shard.a.asks(5_400, 40);
+        shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+        shard.waitMillis(2);
+        shard.a.feedCatchesUp();
+        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+
+        shard.waitMillis(2);
+        shard.a.reports(WORKING, 0);
+        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+
+        shard.a.asks(5_400, 140);
+        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+    }
+
+    @Test
+    void aChildThatCameAndWentAheadOfTheFeedIsNoPartOfTheBook() {
+        shard.a.asks(5_400, 400);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+        long order = shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        shard.cancel(order);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(othersOnTheBestOffer()).containsOnly(400L);
+    }
+
+    /** By the leader, and by a standby. */
+    private List<Long> othersOnTheBestOffer() {
         long now = shard.time.wallMicros();
-        MergedBook.Row row = new BookCopy(
-                        shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
-                .merged(Outcome.YES)
-                .asks()
-                .get(0);
-
-        assertSoftly(promise -> promise.assertThat(row.level().size() - row.own())
-                .as("other firms' size")
-                .isEqualTo(40));
+        return Stream.of(shard.leader, shard.standby)
+                .map(each -> new BookCopy(shard.market.books("C"), each.ownSizes("C", now), shard.ledger.desk(), now)
+                        .merged(Outcome.YES)
+                        .asks()
+                        .get(0))
+                .map(row -> row.level().size() - row.own())
+                .toList();
     }
 
     /** Returns the bid, which rests at 0.60 on A. The offer's limit is 0.40, and it rests on B. */

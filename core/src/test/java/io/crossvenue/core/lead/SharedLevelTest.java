@@ -218,6 +218,7 @@ class SharedLevelTest {
     @Test
     void aChildIsTheDesksOwnUntilTheFeedHasShownItsEnd() {
         long order = shard.restOnA();
+        shard.a.shows(true, 5_200, 100);
         shard.waitMillis(5);
         assertThat(ownBid()).isEqualTo(100);
 

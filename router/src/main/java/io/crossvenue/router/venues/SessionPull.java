@@ -188,6 +188,9 @@ public final class SessionPull implements MassStatus.Reader {
         public void waitChanged(long order) {}
 
         @Override
+        public void absent(long order, String childId) {}
+
+        @Override
         public void committed(long tookNs) {}
 
         @Override
