@@ -95,6 +95,10 @@ final class ChildWatch extends Inquiry {
         return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !suspect;
     }
 
+    boolean awaitsCancel() {
+        return cancelCommitted && !ended;
+    }
+
     /** Whether more queries are unlikely to help soon. */
     boolean stuck(long nowNs) {
         return waitedNs(nowNs) >= Gateway.STUCK_NS && ((beyondProof && !acknowledged) || asked >= ASKED_IN_VAIN);

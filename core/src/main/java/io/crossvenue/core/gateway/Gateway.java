@@ -124,13 +124,13 @@ public final class Gateway {
 
     /** Cancels a stray, and asks about it for as long as its owner wants. */
     public void chase(Stray stray, StrayInquiry.Owner owner) {
-        poller.open(new StrayInquiry(time, poller, stray, owner));
+        poller.asides.open(new StrayInquiry(time, poller, stray, owner));
     }
 
     /** {@code held} gives the child as the ledger holds it at the time, or null once its order has left memory. */
     public void askIfLive(
             Terms terms, Child child, Supplier<@Nullable Child> held, Consumer<LiveInquiry.Obstacle> then) {
-        poller.open(new LiveInquiry(time, poller, terms, child, held, then));
+        poller.asides.open(new LiveInquiry(time, poller, terms, child, held, then));
     }
 
     public CorrectionPoller corrections() {
@@ -195,7 +195,7 @@ public final class Gateway {
 
     /** It means something only while there is no contact. */
     public boolean cancelAwaitsContact() {
-        return poller.cancelAwaitsContact;
+        return poller.cancels.awaitContact;
     }
 
     /** Whether the venue has lately refused a child or a cancel for a halt, and carried out none since. */

@@ -119,7 +119,7 @@ public final class LiveInquiry extends SideInquiry {
     }
 
     private void end(Obstacle obstacle) {
-        poller.close(this);
+        poller.asides.close(this);
         then.accept(obstacle);
     }
 }

@@ -56,7 +56,7 @@ final class ReplyJudge {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
-        poller.heardAside(report);
+        poller.asides.heard(report);
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
@@ -171,6 +171,6 @@ final class ReplyJudge {
     }
 
     void logCancel(ChildWatch watch) {
-        listener.logCancel(watch.order, venue, watch.venueOrder.childId(), () -> poller.cancel(watch));
+        listener.logCancel(watch.order, venue, watch.venueOrder.childId(), () -> poller.cancels.cancel(watch));
     }
 }

@@ -4,13 +4,13 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 
-/** An inquiry that no order waits for. It says when to ask and what an answer proves, and the poller does the rest. */
+/** An inquiry that no order waits for. It says when to ask and what an answer proves, and {@link SideInquiries} does the rest. */
 abstract class SideInquiry extends Inquiry {
     SideInquiry(Terms terms, Child child) {
         super(terms, child);
     }
 
-    /** Called before each query. If it says no, it has {@linkplain StatusPoller#close closed} itself. */
+    /** Called before each query. If it says no, it has {@linkplain SideInquiries#close closed} itself. */
     abstract boolean goesOn();
 
     /** Whether a cancel goes ahead of each query. */

@@ -3,17 +3,14 @@ package io.crossvenue.core.gateway;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
-import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +20,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Goes after one venue's children with cancels and queries: each unsettled one until it has been settled, and any other
- * while a {@link SideInquiry} wants it. Both may repeat, and nothing here concludes anything from an answer or its lack.
+ * Asks one venue about each unsettled child until it has been settled. Queries may repeat, and nothing here concludes
+ * anything from an answer or its lack.
  */
 final class StatusPoller {
     private static final long SUSPECT_AGE_NS = 500 * Time.MILLIS;
@@ -37,11 +34,11 @@ final class StatusPoller {
     final VenueHealth health;
     final MessageScheduler scheduler;
     final RestingChildren resting;
+    final ChildCancels cancels;
+    final SideInquiries asides;
 
     /** When the venue last sent anything, if only a heartbeat. */
     long contactNs;
-
-    boolean cancelAwaitsContact;
 
     private final Time time;
     private final QueryTiming queryTiming;
@@ -55,9 +52,6 @@ final class StatusPoller {
 
     /** Those of the watches that need an answer. */
     private final Set<ChildWatch> waiting = new LinkedHashSet<>();
-
-    /** By child id. The lists are immutable, since an inquiry may open or close another as it hears a report. */
-    private final Map<String, List<SideInquiry>> asides = new LinkedHashMap<>();
 
     private @Nullable VenueConnection session;
     private long nextQueryId;
@@ -79,7 +73,9 @@ final class StatusPoller {
         this.listener = listener;
         finality = new VenueFinality(venue.finality(), this::guarantees, () -> listener.alwaysOrdered(venue.name()));
         health = new VenueHealth(time, timing);
-        scheduler = new MessageScheduler(time, venue, shards, health, this::sendCancel, this::sendQuery);
+        cancels = new ChildCancels(time, this, listener);
+        asides = new SideInquiries(time, this);
+        scheduler = new MessageScheduler(time, venue, shards, health, cancels::send, this::sendQuery);
         resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
         contactNs = time.nowNs(); // An earlier leader may have heard from the venue a moment ago.
         // An answer to an earlier leader's query can then never pass for an answer to ours.
@@ -171,9 +167,8 @@ final class StatusPoller {
             forget(child.id());
         } else if (watch.quiet()) {
             confirm(watch);
-        } else if (watch.cancelCommitted && !watch.ended && (answer || justArrived)) {
-            cancelAgain(
-                    watch, justArrived && (finality.today != Finality.ORDERED || watch.leftUnder != Finality.ORDERED));
+        } else if (watch.awaitsCancel() && (answer || justArrived)) {
+            cancels.stillWorks(watch, justArrived);
         } else if (watch.alarm == null) {
             active.add(watch);
             await(watch, overdueNs());
@@ -224,20 +219,6 @@ final class StatusPoller {
         confirm(watch);
     }
 
-    /** The child's cancel has committed. */
-    void cancel(ChildWatch watch) {
-        watch.cancelCommitted = true;
-        if (!watch.equals(watches.get(watch.venueOrder.childId())) || watch.ended) {
-            return;
-        }
-        cancelAwaitsContact = true;
-        if (session != null) {
-            scheduler.cancel(watch);
-        } else if (watch.alarm == null) {
-            await(watch, Gateway.STUCK_NS); // The logon sends the cancel.
-        }
-    }
-
     /** The answer so far has left some of the child's fills out. The next query follows once it has all come. */
     void readOn(ChildWatch watch) {
         if (watch.suspect) {
@@ -274,10 +255,10 @@ final class StatusPoller {
         logonMicros = venueMicros;
         health.connected();
         List<ChildWatch> written = written();
-        written.stream().filter(watch -> watch.cancelCommitted && !watch.ended).forEach(scheduler::cancel);
+        cancels.connected(written);
         written.forEach(this::askNow);
         boolean listWanted = resting.connected(connection.guarantees().listsOrders());
-        asides.values().stream().flatMap(List::stream).toList().forEach(SideInquiry::connected);
+        asides.connected();
         return listWanted;
     }
 
@@ -286,13 +267,9 @@ final class StatusPoller {
         health.disconnected();
         scheduler.clear();
         resting.disconnected();
-        cancelAwaitsContact = false;
-        for (ChildWatch watch : written()) {
-            cancelAwaitsContact |= watch.cancelCommitted && !watch.ended;
-            if (watch.alarm == null) {
-                await(watch, Gateway.STUCK_NS);
-            }
-        }
+        List<ChildWatch> written = written();
+        cancels.disconnected(written);
+        written.forEach(watch -> awaitUnlessAsking(watch, Gateway.STUCK_NS));
     }
 
     /** The active children that the venue may have. */
@@ -331,98 +308,6 @@ final class StatusPoller {
         return nextQueryId++;
     }
 
-    /** A child has one stray inquiry at most, and a live one for each operator who asks. */
-    void open(SideInquiry inquiry) {
-        String childId = inquiry.venueOrder.childId();
-        List<SideInquiry> others = asides.getOrDefault(childId, List.of());
-        if (!inquiry.cancels() || others.stream().noneMatch(SideInquiry::cancels)) {
-            asides.put(
-                    childId, Stream.concat(others.stream(), Stream.of(inquiry)).toList());
-            askAfresh(inquiry);
-        }
-    }
-
-    void close(SideInquiry inquiry) {
-        inquiry.cancelAlarm();
-        asides.computeIfPresent(inquiry.venueOrder.childId(), (childId, all) -> {
-            List<SideInquiry> others =
-                    all.stream().filter(each -> !each.equals(inquiry)).toList();
-            return others.isEmpty() ? null : others;
-        });
-    }
-
-    void heardAside(VenueReport report) {
-        List<SideInquiry> inquiries = asides.get(report.childId());
-        if (inquiries != null) {
-            inquiries.forEach(inquiry -> inquiry.heard(report));
-        }
-    }
-
-    void askAfresh(SideInquiry inquiry) {
-        inquiry.cancelAlarm();
-        askAside(inquiry, true);
-    }
-
-    /** Cancels go first and could take all of a venue's messages, so none is repeated while the last query waits to leave. */
-    private void askAside(SideInquiry inquiry, boolean afresh) {
-        if (!inquiry.goesOn()) {
-            return;
-        }
-        VenueOrder child = inquiry.venueOrder;
-        VenueConnection current = session;
-        ChildWatch watch = watches.get(child.childId());
-        boolean written = watch == null || watch.boundTo == null;
-        boolean tooSoon = inquiry.cancels() && !afresh && scheduler.waitsToAskAside(child);
-        if (current != null && written && !tooSoon) {
-            if (inquiry.cancels()) {
-                scheduler.cancelStray(child.childId(), () -> current.cancel(child));
-            }
-            scheduler.askAside(child, () -> query(inquiry, current, child.size()));
-        }
-        inquiry.alarm = time.after(inquiry.delayNs(), () -> askAside(inquiry, false));
-    }
-
-    /** The child still works. Our cancel overtook it, or was refused or lost, unless this news is simply older. */
-    private void cancelAgain(ChildWatch watch, boolean mayHaveOvertaken) {
-        boolean overdue = watch.cancelSentNs != ChildWatch.NEVER
-                && time.nowNs() - watch.cancelSentNs > timing.roundTripNs(0.9) + timing.statusLagNs();
-        if (overdue || mayHaveOvertaken) {
-            listener.count(RoutingEvent.CANCEL_REPEATED);
-            scheduler.cancel(watch);
-        }
-    }
-
-    private void sendCancel(ChildWatch watch) {
-        Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
-        if (watch.cancelSentNs == ChildWatch.NEVER) {
-            repeatCancelAfterLastEntry(watch);
-        }
-        watch.cancelSentNs = time.nowNs();
-        health.sent();
-        Objects.requireNonNull(session).cancel(watch.venueOrder);
-        if (watch.alarm == null) {
-            await(watch, overdueNs());
-        }
-    }
-
-    /** A cancel can overtake its child, whose acknowledgement may then be lost. None can once the child's time of entry is over. */
-    private void repeatCancelAfterLastEntry(ChildWatch watch) {
-        if (watch.acknowledged
-                || watch.venueOrder.immediate()
-                || watch.venueOrder.lastEntryMicros() == 0
-                || !timing.knowsClock()) {
-            return;
-        }
-        long leftMicros = watch.venueOrder.lastEntryMicros() - timing.venueMicros(time.nowNs());
-        if (leftMicros > 0) {
-            time.after(leftMicros * 1_000, () -> {
-                if (!watch.acknowledged) {
-                    cancel(watch);
-                }
-            });
-        }
-    }
-
     private void sendQuery(ChildWatch watch) {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
         watch.lastQueryNs = time.nowNs();
@@ -444,7 +329,7 @@ final class StatusPoller {
         watch.asleep = false;
     }
 
-    private void query(Inquiry inquiry, VenueConnection connection, long mayHaveFilled) {
+    void query(Inquiry inquiry, VenueConnection connection, long mayHaveFilled) {
         long queryId = newQueryId();
         health.answers().asked(queryId, mayHaveFilled - inquiry.query(connection, queryId));
     }
@@ -462,7 +347,7 @@ final class StatusPoller {
     }
 
     /** How long to wait for a report that should come within a round trip. */
-    private long overdueNs() {
+    long overdueNs() {
         return queryTiming.firstAskNs(timing, 2 * timing.roundTripNs(0.9) + timing.statusLagNs());
     }
 
@@ -473,6 +358,12 @@ final class StatusPoller {
         }
         watch.cancelAlarm();
         watch.alarm = time.after(delayNs, () -> askNow(watch));
+    }
+
+    void awaitUnlessAsking(ChildWatch watch, long delayNs) {
+        if (watch.alarm == null) {
+            await(watch, delayNs);
+        }
     }
 
     private void startWaiting(ChildWatch watch, long sinceNs) {

@@ -47,7 +47,7 @@ public final class StrayInquiry extends SideInquiry {
     boolean goesOn() {
         boolean wanted = owner.stillWanted();
         if (!wanted) {
-            poller.close(this);
+            poller.asides.close(this);
         }
         return wanted;
     }
@@ -98,6 +98,6 @@ public final class StrayInquiry extends SideInquiry {
 
     private void restart() {
         sinceNs = time.nowNs();
-        poller.askAfresh(this);
+        poller.asides.askAfresh(this);
     }
 }

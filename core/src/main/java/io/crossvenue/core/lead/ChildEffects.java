@@ -52,12 +52,9 @@ final class ChildEffects {
         }
     }
 
-    /** What a resting child has just filled stays on the feed for a while, where it must not pass for another firm's size. */
     void partlyFilled(Order order, Child child, long size, Moment when) {
         if (child.intent().resting()) {
-            Own ours = Liquidity.ownChild(order, child);
-            bookOf(order, child)
-                    .markTaken(ours.side().opposite(), ours.price(), size, new Moment(when.venueMicros(), false));
+            markLeft(bookOf(order, child), Liquidity.ownChild(order, child), size, when, false);
         }
     }
 
@@ -85,7 +82,6 @@ final class ChildEffects {
         sweep.childEnded(book, liquidity.feed(child.venue()));
     }
 
-    /** A resting child that has ended stays on the feed for a while, where it must not pass for another firm's size. */
     private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
         boolean shown = !book.release(child.id());
         book.release(leaving(child));
@@ -94,6 +90,15 @@ final class ChildEffects {
             case FILLED -> book.sizeOf(ours);
             default -> 0;
         };
+        markLeft(book, ours, size, when, shown);
+    }
+
+    /**
+     * Size that has left a resting child stays on the feed for a while, where it must not pass for another firm's.
+     *
+     * @param shown the feed is known to have shown that size
+     */
+    private static void markLeft(OwnBook book, Own ours, long size, Moment when, boolean shown) {
         if (size > 0) {
             book.markTaken(
                     ours.side().opposite(), ours.price(), size, new Moment(when.venueMicros(), when.exact() && shown));

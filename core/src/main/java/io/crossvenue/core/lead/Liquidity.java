@@ -222,7 +222,7 @@ final class Liquidity {
     /** Half of the time that an order keeps for its last rounds counts towards the trip. */
     private long servingNs(Book book, Terms terms) {
         long tripNs = gateway(book).timing().usualRoundTripNs() - OrderWork.lastRoundsNs(terms) / 2;
-        return gateway(book).sendingNs(queues.waiting) + Math.max(0, tripNs);
+        return gateway(book).sendingNs(queues.shares.size()) + Math.max(0, tripNs);
     }
 
     /** A turn after every one so far. */

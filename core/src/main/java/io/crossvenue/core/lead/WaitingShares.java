@@ -44,7 +44,7 @@ final class WaitingShares {
 
     /** How many orders have a share that waits. */
     int waiting() {
-        return liquidity.queues.waiting;
+        return liquidity.queues.shares.size();
     }
 
     /** Whether a share of the order began to wait less than this long ago. */
@@ -65,8 +65,8 @@ final class WaitingShares {
     /** Call it after each decision. */
     void endUnlessRenewed(OrderWork work) {
         if (work.share != null && !work.share.waits) {
+            liquidity.queues.shares.remove(work.share);
             work.share = null;
-            liquidity.queues.waiting--;
         } else if (work.share != null && !work.share.doubts) {
             work.share.doubtsSinceNs = OrderWork.NEVER;
         }
@@ -112,7 +112,7 @@ final class WaitingShares {
         if (share == null) {
             share = new Share(time.nowNs());
             work.share = share;
-            liquidity.queues.waiting++;
+            liquidity.queues.shares.add(share);
         }
         share.waits = true;
         long lookNs = LOOK_NS * (1 + waiting() / WAITING_PER_LOOK);

@@ -1,0 +1,86 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Invariant;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Finality;
+import java.util.List;
+import java.util.Objects;
+
+/** Sends one venue the cancels that have committed, and repeats those that may not have worked. */
+final class ChildCancels {
+    boolean awaitContact;
+
+    private final Time time;
+    private final StatusPoller poller;
+    private final Gateway.Listener listener;
+
+    ChildCancels(Time time, StatusPoller poller, Gateway.Listener listener) {
+        this.time = time;
+        this.poller = poller;
+        this.listener = listener;
+    }
+
+    /** The child's cancel has committed. */
+    void cancel(ChildWatch watch) {
+        watch.cancelCommitted = true;
+        if (!watch.equals(poller.watch(watch.venueOrder.childId())) || watch.ended) {
+            return;
+        }
+        awaitContact = true;
+        if (poller.session() != null) {
+            poller.scheduler.cancel(watch);
+        } else {
+            poller.awaitUnlessAsking(watch, Gateway.STUCK_NS); // The logon sends the cancel.
+        }
+    }
+
+    void connected(List<ChildWatch> written) {
+        written.stream().filter(ChildWatch::awaitsCancel).forEach(poller.scheduler::cancel);
+    }
+
+    void disconnected(List<ChildWatch> written) {
+        awaitContact = written.stream().anyMatch(ChildWatch::awaitsCancel);
+    }
+
+    /** Our cancel overtook the child, or was refused or lost, unless this news is simply older. */
+    void stillWorks(ChildWatch watch, boolean justArrived) {
+        boolean ordered = poller.finality.today == Finality.ORDERED && watch.leftUnder == Finality.ORDERED;
+        boolean overdue = watch.cancelSentNs != ChildWatch.NEVER
+                && time.nowNs() - watch.cancelSentNs > poller.timing.roundTripNs(0.9) + poller.timing.statusLagNs();
+        if (overdue || (justArrived && !ordered)) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            poller.scheduler.cancel(watch);
+        }
+    }
+
+    /** The cancel's turn has come. */
+    void send(ChildWatch watch) {
+        Invariant.check(watch.cancelCommitted, "a cancel would leave before its entry has committed");
+        if (watch.cancelSentNs == ChildWatch.NEVER) {
+            repeatAfterLastEntry(watch);
+        }
+        watch.cancelSentNs = time.nowNs();
+        poller.health.sent();
+        Objects.requireNonNull(poller.session()).cancel(watch.venueOrder);
+        poller.awaitUnlessAsking(watch, poller.overdueNs());
+    }
+
+    /** A cancel can overtake its child, whose acknowledgement may then be lost. None can once the child's time of entry is over. */
+    private void repeatAfterLastEntry(ChildWatch watch) {
+        if (watch.acknowledged
+                || watch.venueOrder.immediate()
+                || watch.venueOrder.lastEntryMicros() == 0
+                || !poller.timing.knowsClock()) {
+            return;
+        }
+        long leftMicros = watch.venueOrder.lastEntryMicros() - poller.timing.venueMicros(time.nowNs());
+        if (leftMicros > 0) {
+            time.after(leftMicros * 1_000, () -> {
+                if (!watch.acknowledged) {
+                    cancel(watch);
+                }
+            });
+        }
+    }
+}
