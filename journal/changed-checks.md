@@ -197,7 +197,7 @@ Of its 45 spoiled records, 44 pass the earlier audit, and the other fails both. 
 - Three seconds of new orders and no cancel passed, if the orders were few or the venue had just come back.
 
 An `ioc` child that its venue has read and then holds is now excused, and rightly. These excuses may still hide what a router could do better:
-- On a `none` venue, a cancel that overtook its child excuses any late fill. The router could repeat that cancel at intervals.
+- On a `none` venue, a cancel that overtook its child excused any late fill. The router [now repeats that cancel](bug-cancel-overtakes-child.md), and the excuse is gone.
 - The router's own queries can make a venue short of them, which excuses a late end.
 - A venue near its message limit excuses a worse price, and so mostly hides a [known issue](stricter-audit.md#what-it-found).
 

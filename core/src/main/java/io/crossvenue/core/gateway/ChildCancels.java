@@ -9,6 +9,8 @@ import java.util.Objects;
 
 /** Sends one venue the cancels that have committed, and repeats those that may not have worked. */
 final class ChildCancels {
+    private static final long BLIND_REPEAT_NS = 250 * Time.MILLIS;
+
     boolean awaitContact;
 
     private final Time time;
@@ -51,6 +53,21 @@ final class ChildCancels {
         if (overdue || (justArrived && !ordered)) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
             poller.scheduler.cancel(watch);
+        }
+    }
+
+    /**
+     * A query about the child has just left. If the child can still arrive at any time, no cancel is ever the last that it
+     * needs. One goes with each such query, so stuck children's share of the queries bounds them.
+     */
+    void asked(ChildWatch watch) {
+        if (watch.cancelSentNs != ChildWatch.NEVER
+                && !watch.acknowledged
+                && !watch.venueOrder.immediate()
+                && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS
+                && !poller.finality.cannotArrive(watch, Long.MAX_VALUE)) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            time.after(0, () -> cancel(watch)); // The scheduler is in the middle of sending.
         }
     }
 

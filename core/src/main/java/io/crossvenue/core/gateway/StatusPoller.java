@@ -327,6 +327,7 @@ final class StatusPoller {
             await(watch, askAgainNs(watch));
         }
         watch.asleep = false;
+        cancels.asked(watch);
     }
 
     void query(Inquiry inquiry, VenueConnection connection, long mayHaveFilled) {

@@ -11,10 +11,12 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueReport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A child that takes is neither written nor left to trade once its order's time is over. */
 class ChildEndTest {
@@ -57,6 +59,43 @@ class ChildEndTest {
         shard.waitMillis(5_000);
 
         assertThat(shard.a.cancels).hasSize(cancels);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whereAChildCanArriveAtAnyTimeItsCancelIsRepeatedUntilTheVenueTellsOfIt(boolean newLeader) {
+        TestShard shard = new TestShard(Finality.NONE);
+        shard.b.drop();
+        shard.cancel(shard.buy(TimeInForce.GTC));
+        if (newLeader) {
+            shard.newLeader();
+        }
+
+        for (int second = 0; second < 20; second++) {
+            int before = shard.a.cancels.size();
+            for (int step = 0; step < 10; step++) {
+                shard.waitMillis(100);
+                shard.a.refuses(VenueReport.About.CANCEL);
+                shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
+            }
+            assertThat(shard.a.cancels.size() - before).isBetween(1, 4);
+        }
+        shard.a.reports(ChildState.CANCELLED, 0);
+        int sent = shard.a.cancels.size();
+        shard.waitMillis(5_000);
+
+        assertThat(shard.a.cancels).hasSize(sent);
+    }
+
+    @Test
+    void aLostChildThatIsStillWantedIsNotCancelled() {
+        TestShard shard = new TestShard(Finality.NONE);
+        shard.b.drop();
+        shard.buy(TimeInForce.GTC);
+
+        shard.waitMillis(5_000);
+
+        assertThat(shard.a.cancels).isEmpty();
     }
 
     @Test

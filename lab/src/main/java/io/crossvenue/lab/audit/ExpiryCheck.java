@@ -76,6 +76,10 @@ final class ExpiryCheck {
                 Spans.of(end, filledAt).without(venue.away).without(Spans.of(child.order.t, child.arrivedAt()));
         if (atRest) {
             unexplained = unexplained.without(cancelsOnTheirWay(parent, child, venue));
+            if (venue.lacksFinality(run) && cancelOvertook(parent, child)) {
+                // There the cancel is repeated with each query.
+                unexplained = unexplained.without(venue.shortOfQueries);
+            }
         } else if (leftInTime(submit, child)) {
             Spans held = outages.complete() ? outages.heldUp(child.order.venue) : Spans.of(end, end + REAL_TRIP_MICROS);
             unexplained = unexplained.without(held);
@@ -92,6 +96,11 @@ final class ExpiryCheck {
                 || (child.order.began != Line.NEVER && child.order.began <= submit.expireAt + slackMicros);
     }
 
+    private static boolean cancelOvertook(Parent parent, Child child) {
+        List<Line> answers = parent.requests(Kind.CANCEL, child.order.id);
+        return !answers.isEmpty() && answers.get(0).t < child.restedAt;
+    }
+
     private static long firstCancelAt(Parent parent, Child child) {
         return Stream.of(Kind.CANCEL_READ, Kind.CANCEL)
                 .flatMap(kind -> parent.requests(kind, child.order.id).stream())
@@ -101,16 +110,15 @@ final class ExpiryCheck {
     }
 
     /**
-     * Each counts from when the venue read it until it took effect, or could be sent again. If one overtook the child, a
-     * venue with no finality leaves no telling when another is needed, and on any other the child's arrival does.
+     * Each counts from when the venue read it until it took effect, or could be sent again. If one overtook the child, the
+     * next is due soon after the child's arrival.
      */
-    private Spans cancelsOnTheirWay(Parent parent, Child child, VenueFacts venue) {
+    private static Spans cancelsOnTheirWay(Parent parent, Child child, VenueFacts venue) {
         Spans explained = new Spans();
         List<Line> answers = parent.requests(Kind.CANCEL, child.order.id);
         List<Line> reads = parent.requests(Kind.CANCEL_READ, child.order.id);
-        if (!answers.isEmpty() && answers.get(0).t < child.restedAt) {
-            explained.add(
-                    child.restedAt, venue.lacksFinality(run) ? Spans.FOR_EVER : child.restedAt + venue.retryMicros());
+        if (cancelOvertook(parent, child)) {
+            explained.add(child.restedAt, child.restedAt + venue.retryMicros());
         }
         for (int i = 0; i < answers.size() || i < reads.size(); i++) {
             long readAt = i < reads.size() ? reads.get(i).t : answers.get(i).t;

@@ -71,6 +71,7 @@ class ExpiryCheckTest {
                         "long after a refused cancel that was not sent again",
                         cancelled(rests(2_500).simulated(), 950, 951)),
                 named("long after it overtook its cancel, on a venue of deadlines", overtaken("deadline")),
+                named("long after it overtook its cancel, on a venue without finality", overtaken("none")),
                 named("though the venue refused messages over its usual limit", refusedAtALimitOf(100)),
                 named("with a cancel that came late", cancelled(rests(1_200).simulated(), 1_190, 1_201)),
                 named(
@@ -103,7 +104,10 @@ class ExpiryCheckTest {
                 named(
                         "the venue had read its cancel in time",
                         cancelled(rests(1_200).simulated(), 950, 1_201)),
-                named("it arrived after its cancel, on a venue without finality", overtaken("none")),
+                named(
+                        "it arrived between two cancels, on a venue without finality",
+                        cancelled(
+                                cancelled(rests(1_800).simulated().terms("birch", "none", "none"), 22, 22), 950, 950)),
                 named("the venue had lowered its limit, and refused messages", refusedAtALimitOf(5)),
                 named("the venue was away", rests(6_000).simulated().away("birch", 800, 5_900)),
                 named("a router had just failed", rests(2_000).simulated().fault(800, "fault", "'version':1")),
