@@ -18,7 +18,7 @@ No cancel was sent, because the router cancels only resting children.
 |---|---|
 | Cancel unknown immediate children too. | The venue refuses a cancel for an order that it has not seen, and does not remember it. The check would pass, and the fill would still happen. |
 | Give the child a last time of entry, or shut out the old connection. | That is what `deadline` and `ordered` venues do. A `none` venue offers neither. |
-| Reset the old connection instead of closing it. | Not tried. It would drop bytes that are still in the router's own kernel, but not those beyond it, so the case would remain. |
+| Reset the old connection instead of closing it. | [Built later](bug-old-socket-delivers-a-child.md). It drops bytes that are still in the router's own kernel, but not those beyond it, so the case remains. |
 | Correct the check. | Chosen. It took a missing cancel for neglect where no cancel could have worked. |
 
 The check counts the seconds in which the shard served that venue after the expiry. For an immediate child, the count now ends at the first query that
@@ -26,3 +26,24 @@ reached the venue before the child did. One that the venue already had, and any 
 A review found that this also excused a child which a stalled leader wrote after the expiry. So venues now record each child's TransactTime, and only a child
 that left in time is excused. A delay in the router's own socket buffer still is.
 [The promises](../docs/promises.md#what-is-promised) now state the limit.
+
+## What no router can prevent
+
+**A child that is held up on its way to a `none` venue.** Two measures narrow this: [the old socket is reset](bug-old-socket-delivers-a-child.md), and [a resting child's cancel is repeated](bug-cancel-overtakes-child.md).
+What remains is a child that is beyond the router's kernel, in a proxy or the venue's own queue, or whose cut heals before its session has timed out.
+
+- Only the venue can refuse it then. That takes a time in the child, a fence, or a memory of the cancel. A venue that keeps a taker's expiry is given one, and a `none` venue has neither of the others.
+- It can trade in the instant of its arrival, so no rate of cancels is enough.
+- A lost child and a slow one give the same answers for any length of time. To end the order is to guess, and to route its size again can overfill. So it pauses.
+- Never to send the venue a child would prevent it. Operators and traders can choose that already.
+
+A shorter time-out for the session would drop more, but would also end sessions with a venue that only stalls, and lose children that would have arrived.
+
+**A resting child on a venue that keeps no expiries.** It trades until the venue has carried out a cancel. If the venue does not read, or the shard has no majority or no path, none can be carried out, for as long as that lasts.
+
+- Cancelling earlier by any margin only covers outages shorter than the margin, and the order does not rest meanwhile. The margin is 100 ms.
+- A minority could cancel by itself at the expiry. It would have to log on, which throws the real leader off its session, and would trust one clock. The venue's record would then hold a cancel that the log lacks, which is how lost history is noticed.
+  `admin pull` does this on an operator's word. It still could not help while all routers or the venue's port are down.
+- A venue that cancels on disconnect stops such a child itself. That is the venue's setting.
+
+In both cases the fill is booked, the order stays within its size and its limit, and it is not reported as ended before the venue has answered.

@@ -25,6 +25,12 @@ public interface Connection {
     /** Writes what the socket takes at once, and closes. Nothing more is received; {@code closed} follows later. */
     void close();
 
+    /**
+     * From now on, whatever the other end has not acknowledged is dropped when this end closes, or its process dies.
+     * Otherwise the kernel goes on sending it, for minutes if need be.
+     */
+    default void resetOnClose() {}
+
     /** What happens on a connection. */
     interface Handler {
         void opened(Connection connection);

@@ -4,8 +4,10 @@ import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -114,6 +116,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
             closeReason = "closed by this end";
             channel.close();
             later(this::deliver);
+        }
+    }
+
+    @Override
+    public void resetOnClose() {
+        try {
+            channel.config().setOption(ChannelOption.SO_LINGER, 0);
+        } catch (ChannelException closed) {
+            channel.close();
         }
     }
 

@@ -19,6 +19,7 @@ abstract class InterposedConnection implements Connection, Connection.Handler {
     @Override
     public final void opened(Connection opened) {
         socket = opened;
+        prepare(opened);
         handler.opened(this);
     }
 
@@ -33,9 +34,17 @@ abstract class InterposedConnection implements Connection, Connection.Handler {
     }
 
     @Override
+    public final void resetOnClose() {
+        socket().resetOnClose();
+    }
+
+    @Override
     public final void moveTo(Loop other, Connection.Handler next) {
         throw new UnsupportedOperationException("a connection to a venue stays on its loop");
     }
+
+    /** Called before the handler can send anything. */
+    void prepare(Connection opened) {}
 
     final boolean hasOpened() {
         return socket != null;

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * A network whose outgoing connections stop handing over bytes once they have had their part of a loop's turn. A price
+ * The network of order sessions. Its outgoing connections stop handing over bytes once they have had their part of a loop's turn. A price
  * that falls through thousands of resting children brings their fills all at once, and a new order needs several turns.
  * The part is one of time, so a long message that is still incomplete holds up nothing.
  */
@@ -60,6 +60,12 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             super(loop, handler);
             this.nowNs = nowNs;
             this.backlog = backlog;
+        }
+
+        /** A child that is still in the kernel when its session ends could otherwise trade long after its order has stopped. */
+        @Override
+        void prepare(Connection opened) {
+            opened.resetOnClose();
         }
 
         @Override
