@@ -28,6 +28,9 @@ final class FaultyAdapter extends ForwardingAdapter {
     /** While this is set, its order sessions log on, but close 3 s after a cancel or query, none of which they write. */
     boolean passesOnlyLogons;
 
+    /** While this is set, its feed passes on no heartbeat. */
+    boolean feedSilent;
+
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
 
@@ -58,8 +61,15 @@ final class FaultyAdapter extends ForwardingAdapter {
     @Override
     public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
         return venue.address().name().equals("alder")
-                ? watched("feed", FeedSession.class, super.openFeed(watched("feed", venue), listener))
+                ? watched("feed", FeedSession.class, super.openFeed(watched("feed", venue), silenceable(listener)))
                 : super.openFeed(venue, listener);
+    }
+
+    private FeedSession.Listener silenceable(FeedSession.Listener listener) {
+        return proxy(
+                FeedSession.Listener.class,
+                (proxy, method, given) ->
+                        feedSilent && method.getName().equals("caughtUp") ? null : call(method, listener, given));
     }
 
     private void cutWhenAsked(Loop loop, OrderSession session) {

@@ -6,6 +6,7 @@ import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Some routers cannot log on to alder. All of them can to birch. */
@@ -56,6 +57,46 @@ class OrderPortTest {
         routers.cancel("resting");
 
         assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"400, 1000", "700, 1000", "400, 2000", "1500, 2500"})
+    void aFlickeringFeedDoesNotKeepTheLeadAtACutOrderPort(int silentMillis, int everyMillis) {
+        cut(leader, true);
+
+        for (int passed = 0; passed < 30_000; passed += everyMillis) {
+            routers.play(new VenueEvent.FeedFreeze(silentMillis / 1_000.0));
+            routers.runFor(everyMillis);
+        }
+
+        assertThat(routers.leader()).isNotSameAs(leader);
+    }
+
+    @Test
+    void aLeaderThatHearsAFeedOnlyNowAndThenHandsOver() {
+        FaultyAdapter adapter = adapters.get(leader.id);
+
+        for (int flicker = 0; flicker < 15; flicker++) {
+            adapter.feedSilent = true;
+            routers.runFor(1_800);
+            adapter.feedSilent = false;
+            routers.runFor(200);
+        }
+
+        assertThat(routers.leader()).isNotSameAs(leader);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {300, 400, 700})
+    void aFeedThatFlickersForEveryoneMovesNoLead(int silentMillis) {
+        long term = leader.status().term();
+
+        for (int flicker = 0; flicker < 100; flicker++) {
+            routers.play(new VenueEvent.FeedFreeze(silentMillis / 1_000.0));
+            routers.runFor(silentMillis + 100 + flicker);
+        }
+
+        assertThat(routers.leader().status().term()).isEqualTo(term);
     }
 
     @Test

@@ -32,7 +32,10 @@ final class LogonRecord {
         return checksHeldLeft > 0;
     }
 
-    /** A venue whose feed is silent too is probably down, so only a cancel that waits is worth another replica's try. */
+    /**
+     * A venue whose feed is silent too is probably down, so only a cancel that waits is worth another replica's try.
+     * Otherwise the count stands still meanwhile, so that a feed which flickers cannot undo it.
+     */
     void check(VenueReach.Logons logons, boolean feedHeard) {
         checksHeldLeft = Math.max(0, checksHeldLeft - 1);
         if (logons.on().contains(venue)) {
@@ -44,9 +47,7 @@ final class LogonRecord {
             checksWithout = 0;
         } else if (checksWithout == CHECKS_WITHOUT_LOGON) {
             checksHeldLeft = checksHeld;
-        } else if (!feedHeard && !logons.cancelsWaiting().contains(venue)) {
-            checksWithout = 0;
-        } else if (++checksWithout == CHECKS_WITHOUT_LOGON) {
+        } else if ((feedHeard || logons.cancelsWaiting().contains(venue)) && ++checksWithout == CHECKS_WITHOUT_LOGON) {
             loggedOn = false;
             checksHeld = checksHeldLeft > 0 ? checksHeld : Math.max(CHECKS_HELD_FIRST, HELD_GROWTH * checksHeld);
             checksHeldLeft = checksHeld;

@@ -104,8 +104,9 @@ public final class VenueReach {
         }
         // Followers count too, so that one which wins an election with no contact passes the lead on at once.
         boolean outdone = others.values().stream().anyMatch(other -> other.fitness() > own.fitness());
-        checksOutdone = outdone ? Math.min(checksOutdone + 1, CHECKS_OUTDONE) : 0;
-        if (checksOutdone >= (own.canTrade() ? CHECKS_OUTDONE : CHECKS_OUTDONE_UNABLE_TO_TRADE)) {
+        // The count falls no faster than it rose, or a feed that flickers would keep undoing it.
+        checksOutdone = outdone ? Math.min(checksOutdone + 1, CHECKS_OUTDONE) : Math.max(checksOutdone - 1, 0);
+        if (outdone && checksOutdone >= (own.canTrade() ? CHECKS_OUTDONE : CHECKS_OUTDONE_UNABLE_TO_TRADE)) {
             listener.outdone();
         }
     }
