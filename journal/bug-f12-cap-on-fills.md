@@ -18,6 +18,12 @@ Finding a child in a trimmed order was a scan, which would have made an export q
 | FIX | A logon with a reset reports an open order from its beginning, from one state of it. |
 | The archive | It holds final orders only, and retention would remove the first part of one that still rests. |
 
+No small change lifts the bound. A larger share only moves it, and merging fills loses the ids by which repeats are known and busts are booked. Some bound is forced for as long as one answer must hold every fill.
+The order's end is honest: it says `fill-cap`, loses no fill, and can be sent again.
+
+**Orders with over 6,000 children** were a tester's lead. With real routers in virtual time, orders with 6,501 and 30,001 children that had each filled went through a takeover, a restart, the archive and a bust, and nothing failed.
+`ManyFillsTest.anOrderWithAChildForEachFillOutlivesATakeoverAndIsCorrectedInTheArchive` keeps the smaller one.
+
 **Cost.** A stream of whole orders sends up to 16 MB for each change of such an order. Small updates do not.
 
 **Test.** `LongLifeTest`'s last two, and `ManyFillsTest.anOrderThatTheHeapHasRoomForRestsOnThroughATakeover`. `ManyFillsTest.anOrderRestsOnHoweverManyFillsItHas` is expected to fail.

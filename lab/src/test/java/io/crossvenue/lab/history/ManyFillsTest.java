@@ -14,6 +14,8 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueEvent;
 import java.math.BigDecimal;
@@ -66,6 +68,41 @@ class ManyFillsTest {
         Order order = afterFills(FILLS);
 
         assertSoftly(promise -> promise.assertThat(order.stop()).isNull());
+    }
+
+    @Test
+    void anOrderWithAChildForEachFillOutlivesATakeoverAndIsCorrectedInTheArchive() {
+        routers.nodes.forEach(node -> node.machine.setHeapBytes(2L << 30));
+        Terms plain = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.IOC, 0);
+        routers.ask(front -> front.submit(key("o"), plain.with(plain.options().withWorkForMillis(600_000))));
+        sellOneAtATime(6_500);
+
+        Routers.Node first = routers.leader();
+        first.host.kill();
+        routers.await(() -> routers.leader() != first);
+        first.start();
+        routers.awaitReady();
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), null));
+        sellOneAtATime(1);
+        routers.cancel("o");
+        assertThat(routers.order("o").corrections()).isEmpty();
+        routers.runFor(20_000);
+
+        Order order = routers.order("o");
+        assertThat(order.stop()).isEqualTo(Stop.TRADER);
+        assertThat(order.fills().stream().map(Fill::childId).distinct().count())
+                .isEqualTo(routers.venue.stats().fills())
+                .isGreaterThan(6_500);
+        assertThat(order.netFilled()).isEqualTo(order.filled() - 1);
+    }
+
+    private void sellOneAtATime(int times) {
+        OtherOrders one = new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.40"), 1)));
+        for (int sold = 0; sold < times; sold++) {
+            long before = routers.venue.stats().fills();
+            routers.venue.loop().execute(() -> routers.venue.setBook("C0", one));
+            routers.await(() -> routers.venue.stats().fills() > before);
+        }
     }
 
     /** Children that have not filled are asked about first, and so make long answers seem unlikely. */
