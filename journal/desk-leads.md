@@ -19,10 +19,6 @@ That shard has then committed it. Every front relays it, and a shard that return
 The shard that saw the contradiction stops using the venue at once. The others make the same checks on their own children, and an operator can kill the venue without shard 0.
 Spreading it as a stop would lose its guard against undoing an operator's decision.
 
-## `admin kill` took 31 s to answer with shard 0's routers paused
-
-By reading, the switch is in force after the first router that served. The command then tries each router once for a full answer, and waits 8 s for each that is frozen.
-
 ## A returning shard waits while its router's desk has forked and shard 0 is down
 
 By reading: `Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.

@@ -44,6 +44,7 @@ public final class ApiClient {
     /** A router answers within five seconds, if only with a 504. */
     private static final Duration ANSWER = Duration.ofSeconds(8);
 
+    private static final Duration AWAKE = Duration.ofSeconds(1);
     private static final Duration UPLOAD = Duration.ofMinutes(1);
     private static final String CSV = "text/csv";
     private static final String JSON_TYPE = "application/json";
@@ -195,14 +196,16 @@ public final class ApiClient {
     }
 
     private Survey survey(List<String> urls) {
-        return new Survey(
-                urls,
-                url -> exchange(
-                        HttpRequest.newBuilder(URI.create(url + "/v1/status"))
-                                .timeout(ANSWER)
-                                .build(),
-                        () -> 0,
-                        BodyHandlers.ofString()));
+        return new Survey(urls, url -> status(url, ANSWER));
+    }
+
+    private HttpResponse<String> status(String url, Duration patience) throws IOException, InterruptedException {
+        return exchange(
+                HttpRequest.newBuilder(URI.create(url + "/v1/status"))
+                        .timeout(patience)
+                        .build(),
+                () -> 0,
+                BodyHandlers.ofString());
     }
 
     private Survey.Reading clock() throws IOException, InterruptedException {
@@ -233,6 +236,9 @@ public final class ApiClient {
         for (; ; current = (current + 1) % routers.size()) {
             HttpResponse<String> answer = null;
             try {
+                if (partly != null) {
+                    requireAwake();
+                }
                 answer = exchange(
                         build(request),
                         received,
@@ -268,6 +274,11 @@ public final class ApiClient {
         }
     }
 
+    /** A change that is partly in force needs no repeat, so its user is not kept waiting for a frozen router. */
+    private void requireAwake() throws IOException, InterruptedException {
+        status(routers.get(current), AWAKE);
+    }
+
     /** Always throws. */
     private void refuse(Request request, int status, String trouble, @Nullable String partly) throws IOException {
         // An order's repeat is recognised first, so these speak for every earlier attempt too.
@@ -276,6 +287,9 @@ public final class ApiClient {
             throw new PartlyInForce(partly + "; a repeat was then refused: " + trouble);
         } else if (inDoubt && !forAll) {
             throw new OutcomeUnknown(trouble, true);
+        }
+        if (status == 410) {
+            throw new TooLate(trouble);
         }
         throw status == 400 ? new IllegalArgumentException(trouble) : new IllegalStateException(trouble);
     }

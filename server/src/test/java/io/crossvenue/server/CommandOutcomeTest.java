@@ -159,6 +159,29 @@ class CommandOutcomeTest {
         assertThat(heard).hasSize(2);
     }
 
+    @Test
+    void aKillThatIsPartlyInForceWaitsOnlyForRoutersThatAnswer() throws IOException {
+        routers.add(saying(504, "{\"detail\":\"shard 0 lacks it\",\"shardsWithIt\":[1]}"))
+                .add(exchange -> {}, saying(500));
+
+        assertThat(routers.run("admin kill desk").err()).contains("shard 0 lacks it");
+
+        assertThat(heard).extracting(Heard::status).containsExactly(504);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"buy C0 1 0.5, false", "buy C0 1 0.5 --id mine, true"})
+    void aLateOrdersRefusalDoesNotSpeakForAnotherRunWithItsId(String command, boolean othersMayRun) throws IOException {
+        CommandRun run =
+                routers.add(saying(410, "{\"detail\":\"it never will be\"}")).run(command);
+
+        assertThat(run.exit()).isEqualTo(1);
+        assertThat(run.err()).contains("it never will be");
+        assertThat(run.err().contains("another run with this --id"))
+                .as(run.err())
+                .isEqualTo(othersMayRun);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"admin pull 1", "admin handover 1", "admin vouch 1 --without 0"})
     void aCallForOneRouterGoesToTheGivenAddressAndNamesThatRouter(String command) throws IOException {

@@ -6,6 +6,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import io.crossvenue.client.OutcomeUnknown;
+import io.crossvenue.client.TooLate;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import java.io.IOException;
@@ -32,6 +33,11 @@ public final class OrderCommands {
     private static final long POLL_MILLIS = 50;
     private static final String ORDERS = "/v1/orders";
     private static final Pattern ID_USED = Pattern.compile("already used by order (\\S+),");
+
+    /** Another run has a deadline of its own, and its submit lapses 30 s after it began. */
+    private static final String OTHER_RUNS =
+            ". That does not cover another run with this --id that began in the last 30 s, whose order can still enter:"
+                    + " after one, wait that long and repeat this command before you send a new order";
 
     private OrderCommands() {}
 
@@ -139,6 +145,8 @@ public final class OrderCommands {
                 order = submit(api, terms.put("enterBy", enterBy));
             } catch (IOException e) {
                 throw new IOException(e.getMessage() + repeatWith(id) + " --enter-by " + enterBy, e);
+            } catch (TooLate e) {
+                throw givenId == null ? e : new TooLate(e.getMessage() + OTHER_RUNS);
             }
             follow(api, order, state -> isFinal(state) || !lifetime.equals("ioc"));
         }
