@@ -45,8 +45,8 @@ export class OrderStream {
   /** @param {import("./types.js").Order & {cursor: string, live?: boolean, heartbeat?: boolean}} message */
   #hear(message) {
     this.#expectMessage();
-    if (message.heartbeat) return;
     this.#cursor = message.cursor;
+    if (message.heartbeat) return;
     if (message.live) this.#setLive(true);
     else this.#listener.onOrder(message);
   }

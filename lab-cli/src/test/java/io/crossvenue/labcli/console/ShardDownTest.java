@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.openqa.selenium.Keys.ESCAPE;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -111,6 +112,47 @@ class ShardDownTest extends ConsoleFixture {
                         last -> assertThat(last).contains("turned on"),
                         first -> assertThat(first).contains("turned off"));
         browser.sees("#kill-banner", "the whole desk");
+    }
+
+    @Test
+    void aStreamThatHasHadOnlyHeartbeatsMissesNoOrderWhenItReconnects() {
+        kill(1);
+        browser.signIn(url(SPECTATOR), CLUSTER.key(0));
+        browser.sees("#connection", "No leader");
+        reconnect("""
+                class extends RealSocket {
+                    constructor(...given) {
+                        super(...given);
+                        this.addEventListener("message", () => document.body.dataset.heard = "yes");
+                    }
+                }""");
+        Browser.eventually(() -> assertThat(browser.texts("body[data-heard]")).isNotEmpty());
+        reconnect("class { close() {} }");
+
+        String contract = IntStream.range(0, 20)
+                .mapToObj(n -> "C" + n)
+                .filter(name -> OrderIds.shardOfContract(name, 2) == 0)
+                .findFirst()
+                .orElseThrow();
+        String order = "/v1/orders/" + rest(CLUSTER.key(0), contract);
+        CLUSTER.call(0, "DELETE", order, CLUSTER.key(0), null);
+        Browser.eventually(() -> assertThat(CLUSTER.call(SPECTATOR, "GET", order, CLUSTER.key(0), null)
+                        .get("status")
+                        .asText())
+                .isEqualTo("cancelled"));
+        // A stream with no cursor may begin a moment back, so the page first has to give up on one more socket.
+        reconnect("class { close() { document.body.dataset.gaveUp = 'yes'; } }");
+        Browser.eventually(() -> assertThat(browser.texts("body[data-gave-up]")).isNotEmpty());
+        reconnect("RealSocket");
+
+        browser.sees(ORDER, contract, "Cancelled");
+    }
+
+    /** The page's stream starts again, with this class in place of WebSocket. */
+    private void reconnect(String socketClass) {
+        browser.run("window.RealSocket ??= WebSocket; window.WebSocket = " + socketClass + ";"
+                + "return import(new URL('net/routers.js', document.querySelector('script[type=module]').src))"
+                + ".then(({routers}) => routers.dispatchEvent(new Event('moved')));");
     }
 
     private void kill(int... routers) {
