@@ -18,13 +18,20 @@ final class PagedAnswer {
     private final SessionContext sessionContext;
     private final Consumer<Refusal> failed;
     /** The newest stays until it is known whether it is the last. */
-    private final Deque<Line> unsent = new ArrayDeque<>();
+    private final Deque<Unsent> unsent = new ArrayDeque<>();
 
     private int lines;
 
     /** One report, not yet sent. */
     interface Line {
         void send(boolean last);
+    }
+
+    private record Unsent(Line line, Runnable release) {
+        void send(boolean last) {
+            line.send(last);
+            release.run();
+        }
     }
 
     PagedAnswer(SessionContext sessionContext, Consumer<Refusal> failed) {
@@ -37,8 +44,9 @@ final class PagedAnswer {
         page(openOnly, Cursor.START, visitor, then);
     }
 
-    void add(Line line) {
-        unsent.add(line);
+    /** @param release runs once the line has been sent or given up */
+    void add(Line line, Runnable release) {
+        unsent.add(new Unsent(line, release));
         lines++;
     }
 
@@ -87,6 +95,9 @@ final class PagedAnswer {
                                 .front()
                                 .orders(sessionContext.trader().name(), openOnly, from, PAGE_SIZE),
                         visit,
-                        failed);
+                        refusal -> {
+                            unsent.forEach(line -> line.release.run());
+                            failed.accept(refusal);
+                        });
     }
 }

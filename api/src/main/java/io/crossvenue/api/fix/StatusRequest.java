@@ -61,7 +61,9 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
         Consumer<Order> report = order -> {
             if (request.filter().wants(order)) {
                 ReportedOrder reported = sessionContext.reporter().answered(order);
-                listing.add(last -> sessionContext.answers().status(reported, "", reference(request, last)));
+                listing.add(
+                        last -> sessionContext.answers().status(reported, "", reference(request, last)),
+                        sessionContext.reportedOrders().keep(reported));
             }
         };
         Runnable end = () -> {
@@ -108,7 +110,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                         for (Trade trade : Trade.allOf(
                                 sessionContext.reporter().answered(order).order())) {
                             if (request.period().covers(trade.figures())) {
-                                listing.add(last -> capture.report(order, trade, last));
+                                listing.add(last -> capture.report(order, trade, last), () -> {});
                             }
                         }
                     }

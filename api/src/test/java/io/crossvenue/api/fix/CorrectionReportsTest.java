@@ -177,6 +177,33 @@ class CorrectionReportsTest {
                 new Execution("e1", price, 40, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(id, bust, 0)));
     }
 
+    @Test
+    void aMassStatusThatWaitsForItsReaderDoesNotTakeBackABust() {
+        cluster.stop("a", Stop.EXPIRY);
+        // The oldest order then ends a page, and its status waits for the next.
+        for (int n = 0; n < 99; n++) {
+            alice.send("D", "11=n" + n + "|" + BUY_100);
+            cluster.stop("n" + n, Stop.EXPIRY);
+        }
+        alice.take();
+        alice.stopReading(true);
+        for (int n = 0; n < 100; n++) {
+            alice.queue("AF", "584=m" + n + "|585=7");
+        }
+        bench.pass(1);
+
+        restate("c1", true, 5_000);
+        bench.settle();
+        alice.stopReading(false);
+        bench.pass(5);
+
+        assertThat(alice.heard(11, 150, 14).stream()
+                        .filter(report -> report.startsWith("11=a "))
+                        .dropWhile(report -> !report.contains("150=H")))
+                .contains("11=a 150=I 14=0")
+                .allMatch(report -> report.endsWith(" 14=0"));
+    }
+
     private void correct(String childId, long filled, Execution execution) {
         Command.Report report = new Command.Report(1, childId, ChildState.FILLED, filled, List.of(execution), 0, "");
         cluster.apply(cluster.named("a").isFinal() ? new Command.Correct(report, null, 0) : report);

@@ -26,6 +26,9 @@ public final class ReportedOrders {
     /** Oldest first. */
     private final Set<Long> callsInFlight = new LinkedHashSet<>();
 
+    /** By order id: how many answers that will read its state have yet to be sent. */
+    private final Map<String, Integer> kept = new HashMap<>();
+
     private long calls;
 
     static List<OrderRef> refsOf(Order order) {
@@ -59,6 +62,13 @@ public final class ReportedOrders {
         callsInFlight.remove(call);
     }
 
+    /** Keeps this one as the order's newest state until the task is run. If it were forgotten, a correction would pass it by. */
+    public Runnable keep(ReportedOrder reported) {
+        String id = reported.order().id();
+        kept.merge(id, 1, Integer::sum);
+        return () -> kept.computeIfPresent(id, (unused, answers) -> answers == 1 ? null : answers - 1);
+    }
+
     /** Call it after each change to the order. {@code before} is its state at the last call, if there was one. */
     void put(ReportedOrder reported, @Nullable Order before) {
         Order order = reported.order();
@@ -89,6 +99,7 @@ public final class ReportedOrders {
                 : callsInFlight.iterator().next();
         while (!finished.isEmpty()
                 && finished.getFirst().lastCall() < oldestCall
+                && !kept.containsKey(finished.getFirst().order().id())
                 && streamedPast.test(finished.getFirst().order())) {
             Order order = finished.removeFirst().order();
             ReportedOrder reported = byRef.get(new OrderRef.ById(order.id()));

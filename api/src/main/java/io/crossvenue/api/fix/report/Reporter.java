@@ -85,7 +85,15 @@ public final class Reporter {
 
     /** Runs an answer once it can say no more of its order than the reports have. */
     public void afterReports(@Nullable ReportedOrder reported, Runnable answer) {
-        unsent.after(reported == null ? "" : reported.order().id(), answer);
+        if (reported == null || !unsent.has(reported.order().id())) {
+            answer.run();
+            return;
+        }
+        Runnable release = reportedOrders.keep(reported);
+        unsent.addAnswer(reported.order().id(), () -> {
+            answer.run();
+            release.run();
+        });
     }
 
     /** Marks the end of the opening reports with a TestRequest, which every engine takes without being taught. */

@@ -31,24 +31,22 @@ public final class UnsentReports {
         next.run();
     }
 
-    /** Runs the answer once the order's reports have all been sent, which is mostly at once. */
-    public void after(String orderId, Runnable answer) {
-        OfOrder unsent = byOrder.get(orderId);
-        if (unsent == null) {
-            answer.run();
-        } else {
-            unsent.answers.add(answer);
-        }
-    }
-
     boolean has(String orderId) {
         return byOrder.containsKey(orderId);
     }
 
     void add(String orderId, Runnable report) {
-        byOrder.computeIfAbsent(orderId, id -> new OfOrder(new ArrayDeque<>(), new ArrayDeque<>()))
-                .reports
-                .add(report);
+        of(orderId).reports.add(report);
         onWaiting.run();
+    }
+
+    /** It runs once the order's reports have all been sent, those that come later too. */
+    void addAnswer(String orderId, Runnable answer) {
+        of(orderId).answers.add(answer);
+        onWaiting.run();
+    }
+
+    private OfOrder of(String orderId) {
+        return byOrder.computeIfAbsent(orderId, id -> new OfOrder(new ArrayDeque<>(), new ArrayDeque<>()));
     }
 }
