@@ -8,6 +8,6 @@
 
 **Fix.** It asks whether shard 0 is out of reach at that moment.
 
-**Cost.** If shard 0 is out of reach just then, a session stays at a partly cut-off router until the next look, at 30 s or 90 s.
+**Cost.** If shard 0 is out of reach just then, a session stays until [another router says that it reaches it](bug-sessions-deaf-to-shard-0.md).
 
 **Test.** `SessionTest.theyAlsoStayIfAnotherShardWasLostFirst`.

@@ -13,8 +13,7 @@ A router cannot tell that from a shard that is down for all. Shutting the port f
 
 **Cost.** When a shard has lost its majority, engines are logged out at those times, and may find every port shut for 3 s.
 
-**Left open.** A router that has lost shard 0 keeps its sessions. If shard 0 is down, no router can open another, and ending them would take away the cancels that still work on the other shards.
-`SessionTest.sessionsThatCanHearNoFillsOfShard0AreEndedIfOtherRoutersReachIt` is marked as expected to fail.
+**Shard 0** is [a case of its own](bug-sessions-deaf-to-shard-0.md), since no session can open without it.
 
 **Tests.** `OneShardAwayTest`, `SessionTest.soDoesOneThatIsCutOffFromAShardButItTakesThemBackForEverLonger`, `OrderWebSocketTest.onlyAReaderWithACursorAndNoHeartbeatsIsSentAwayFromALostShard`
 and `RequestOrderTest.aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove`.

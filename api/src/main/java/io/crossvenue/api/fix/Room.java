@@ -18,6 +18,7 @@ final class Room implements CutOff.Listener {
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
     private @Nullable FixPort port;
+    private boolean inquiring;
 
     Room(Host host, ApiThread apiThread) {
         this.apiThread = apiThread;
@@ -49,10 +50,37 @@ final class Room implements CutOff.Listener {
         empty(CutOff.WHY);
     }
 
-    /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
     @Override
     public void from(List<Integer> shards) {
-        if (port != null && !apiThread.front().shardsOutOfReach().contains(0) && !clients.isEmpty()) {
+        if (!lacksShard0()) {
+            sendAway(shards);
+        } else if (!inquiring) {
+            inquire();
+        }
+    }
+
+    private boolean lacksShard0() {
+        return apiThread.front().shardsOutOfReach().contains(0);
+    }
+
+    /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void inquire() {
+        inquiring = lacksShard0() && !clients.isEmpty();
+        if (inquiring) {
+            apiThread.front().othersReachShard0().thenAccept(reached -> {
+                if (reached && lacksShard0()) {
+                    inquiring = false;
+                    sendAway(List.of(0));
+                } else {
+                    inquire();
+                }
+            });
+        }
+    }
+
+    private void sendAway(List<Integer> shards) {
+        if (port != null && !clients.isEmpty()) {
             port.turnAway();
             empty(CutOff.why(shards));
         }

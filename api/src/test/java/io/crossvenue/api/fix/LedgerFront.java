@@ -52,6 +52,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -72,6 +73,7 @@ final class LedgerFront implements Front {
 
     boolean inDoubt;
     boolean cutOff;
+    boolean othersReachShard0;
     List<Integer> outOfReach = List.of();
     boolean down;
     boolean tombstonesFull;
@@ -451,6 +453,13 @@ final class LedgerFront implements Front {
     @Override
     public List<Integer> shardsOutOfReach() {
         return outOfReach;
+    }
+
+    @Override
+    public CompletableFuture<Boolean> othersReachShard0() {
+        CompletableFuture<Boolean> answer = new CompletableFuture<>();
+        loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> answer.complete(othersReachShard0));
+        return answer;
     }
 
     @Override

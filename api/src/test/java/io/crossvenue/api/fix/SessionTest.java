@@ -2,7 +2,6 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.desk.DeskChange;
@@ -17,8 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key";
@@ -119,16 +116,30 @@ class SessionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A router cannot tell whether shard 0 is down or only out of its own reach",
-            withExceptions = MultipleFailuresError.class)
     void sessionsThatCanHearNoFillsOfShard0AreEndedIfOtherRoutersReachIt() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(0);
+        bench.cluster.othersReachShard0 = true;
 
         bench.pass(40);
 
-        assertSoftly(promise -> promise.assertThat(alice.closed).isTrue());
+        assertThat(alice.heard(35, 58)).containsExactly("35=5 58=" + CutOff.why(List.of(0)));
+        assertThat(alice.closed).isTrue();
+    }
+
+    @Test
+    void theyAreEndedAsSoonAsItIsBackForOthersHoweverLongItWasDown() {
+        RawTrader alice = bench.logOn("alice");
+        bench.cluster.outOfReach = List.of(0);
+        bench.cluster.sessionsDown = true;
+        bench.pass(35);
+        assertThat(alice.closed).isFalse();
+
+        bench.cluster.othersReachShard0 = true;
+        bench.pass(3);
+
+        assertThat(alice.closed).isTrue();
+        assertThat(bench.connect("alice").closed).isTrue();
     }
 
     @ParameterizedTest

@@ -265,6 +265,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Boolean> othersReachShard0() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public List<Integer> shardsOutOfReach() {
         return outOfReach;
     }

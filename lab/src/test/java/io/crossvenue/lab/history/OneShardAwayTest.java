@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +51,49 @@ class OneShardAwayTest {
         routers.runFor(15_000);
 
         assertThat(told).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRouterThatHasLostShard0LearnsWhetherOthersReachIt(boolean itRuns) {
+        routers = Routers.spread(1, 2, 5);
+        Routers.Node asker = routers.nodes.get(4);
+        assertThat(asker.router.placement().replicasOf(0)).containsExactly(0, 1, 2);
+        for (Routers.Node far : routers.nodes.subList(0, 2)) {
+            if (itRuns) {
+                routers.world.partition(asker.machine, far.machine);
+            } else {
+                far.host.kill();
+            }
+        }
+        routers.runFor(10_000);
+
+        List<Boolean> answers = inquireFiveTimes(asker);
+
+        assertThat(answers.subList(2, 5)).containsOnly(itRuns);
+        assertThat(answers.contains(true)).isEqualTo(itRuns);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "To the far side of a partition, shard 0 looks as if it were down",
+            withExceptions = MultipleFailuresError.class)
+    void soDoesOneThatIsCutOffFromAllWhoReachIt() {
+        routers = Routers.spread(1, 2, 5);
+        for (Routers.Node near : routers.nodes.subList(3, 5)) {
+            routers.nodes.subList(0, 3).forEach(far -> routers.world.partition(near.machine, far.machine));
+        }
+        routers.runFor(10_000);
+
+        List<Boolean> answers = inquireFiveTimes(routers.nodes.get(4));
+
+        assertSoftly(promise -> promise.assertThat(answers).contains(true));
+    }
+
+    private List<Boolean> inquireFiveTimes(Routers.Node asker) {
+        return Stream.generate(() -> routers.result(asker.send(Front::othersReachShard0)))
+                .limit(5)
+                .toList();
     }
 
     /** Returns the shards that router 0, which has only shard 0, comes to be cut off from. */

@@ -37,6 +37,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class ClusterFront implements Front {
     private final DeskView view;
     private final DeskCalls deskCalls;
     private final StreamHold hold;
+    private final Supplier<CompletableFuture<Boolean>> othersReachShard0;
     private final long source;
     private long changes;
     private String cluster = "";
@@ -59,10 +61,16 @@ public final class ClusterFront implements Front {
         void keepLinked(int shard, Loop loop, MessageLink.Handler<Notice, CallEnvelope> handler);
     }
 
-    public ClusterFront(Host host, Loop loop, RouterSettings settings, MajorityClock clock) {
+    public ClusterFront(
+            Host host,
+            Loop loop,
+            RouterSettings settings,
+            MajorityClock clock,
+            Supplier<CompletableFuture<Boolean>> inquiry) {
         Membership membership = settings.membership();
         hold = new StreamHold(loop, settings.answers());
         this.clock = clock;
+        othersReachShard0 = () -> inquiry.get().thenApplyAsync(Function.identity(), loop);
         RandomGenerator random = host.newRandom();
         source = random.nextLong() >>> 1 | 1;
         for (int shard = 0; shard < membership.shards(); shard++) {
@@ -316,6 +324,11 @@ public final class ClusterFront implements Front {
                 .filter(shard -> shards.get(shard).outOfReach())
                 .boxed()
                 .toList();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> othersReachShard0() {
+        return othersReachShard0.get();
     }
 
     private CompletableFuture<Page> page(

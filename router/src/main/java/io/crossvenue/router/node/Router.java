@@ -50,6 +50,7 @@ public final class Router {
     private final Loop control;
     private final Pull pull;
     private final DeskFollower desk;
+    private final Shard0Inquiry inquiry;
     private final Map<Integer, HeldShard> held = new ConcurrentSkipListMap<>();
     /** By shard. A front may hear of a placement before the control loop does. */
     private final List<CompletableFuture<HeldShard>> whenHeld;
@@ -81,6 +82,7 @@ public final class Router {
                 .toList();
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
+        inquiry = new Shard0Inquiry(control, replication.peers(), membership.self(), this::deskFront);
         context = new RouterContext(
                 host,
                 settings,
@@ -124,7 +126,7 @@ public final class Router {
 
     private ClusterFront linkedFront(Loop loop) {
         ClusterFront front = new ClusterFront(
-                context.host(), loop, context.settings(), context.clock().ofCluster());
+                context.host(), loop, context.settings(), context.clock().ofCluster(), inquiry::ask);
         whenIdentified(loop, cluster -> front.link(cluster, replication.peers(), this::linkToOwn));
         return front;
     }
