@@ -52,10 +52,26 @@ final class ChildEffects {
         }
     }
 
-    void partlyFilled(Order order, Child child, long size, Moment when) {
-        if (child.intent().resting()) {
-            markLeft(bookOf(order, child), Liquidity.ownChild(order, child), size, when, false);
+    /** Call it after each report about a child that was open, and before {@link #ended}. */
+    void filled(Order order, Child before, Child after, Moment when) {
+        boolean markedAtItsEnd = after.state() == ChildState.FILLED && after.settled();
+        if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
+            long size = after.filled() - before.filled();
+            markLeft(bookOf(order, after), Liquidity.ownChild(order, after), size, when, false);
         }
+    }
+
+    /** The feed may show that a resting child is smaller before its venue confirms that. */
+    void reducing(Order order, Child child, long toSize) {
+        long less = child.intent().size() - toSize;
+        bookOf(order, child).markUnshown(shrinking(child), Liquidity.ownChild(order, child), less);
+    }
+
+    void reduced(Order order, Child before, Child after) {
+        OwnBook book = bookOf(order, after);
+        book.release(shrinking(after));
+        Moment byNow = new Moment(liquidity.gateway(after).firstArrivalMicros(), false);
+        markLeft(book, Liquidity.ownChild(order, after), before.atRisk() - after.atRisk(), byNow, false);
     }
 
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
@@ -85,6 +101,7 @@ final class ChildEffects {
     private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
         boolean shown = !book.release(child.id());
         book.release(leaving(child));
+        book.release(shrinking(child));
         long size = switch (child.state()) {
             case CANCELLED -> child.intent().size() - child.filled();
             case FILLED -> book.sizeOf(ours);
@@ -124,6 +141,10 @@ final class ChildEffects {
 
     private static String leaving(Child child) {
         return child.id() + "/leaving";
+    }
+
+    private static String shrinking(Child child) {
+        return child.id() + "/shrinking";
     }
 
     /** Claims are otherwise dropped only when an order could take from the book, which may be never. */

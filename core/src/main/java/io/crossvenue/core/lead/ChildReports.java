@@ -18,6 +18,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Turns what a leader's gateways learn of children into commands, and tells routing of it. */
@@ -91,30 +92,28 @@ final class ChildReports implements Gateway.Listener {
         stopIfOutgrown(proposals.order(number));
         Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
         Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
+        if (!before.state().ended()) {
+            routing.effects.filled(order, before, after, when);
+        }
         if (after.state().ended() && !before.state().ended()) {
             routing.ends.ended(order.number(), after, when);
         } else if (before.state() == ChildState.PENDING && after.state() != ChildState.PENDING) {
             routing.effects.acknowledged(order, after, when);
         } else if (before.settled() && !after.settled()) {
             liquidity.gateway(venue).inherit(order, after);
-        } else if (before.state() == ChildState.WORKING && after.filled() > before.filled()) {
-            routing.effects.partlyFilled(order, after, after.filled() - before.filled(), when);
         }
         return after;
     }
 
     @Override
     public void logCancel(long order, String venue, String childId, Runnable send) {
-        Order open = proposals.ledger().orders().byNumber(order);
-        Child child = open == null ? null : open.child(childId);
-        if (open != null && child != null) {
-            routing.effects.cancelling(open, child);
-        }
+        withChild(order, childId, routing.effects::cancelling);
         cancels.log(order, venue, childId, send);
     }
 
     @Override
     public void logReduction(long order, String childId, long size, Runnable send) {
+        withChild(order, childId, (open, child) -> routing.effects.reducing(open, child, size));
         cancels.logReduction(order, childId, size, send);
     }
 
@@ -126,6 +125,8 @@ final class ChildReports implements Gateway.Listener {
         }
         listener.count(RoutingEvent.CHILD_REDUCED);
         liquidity.restingSizes.changed(before, proposals.order(number));
+        Child was = Objects.requireNonNull(before.child(childId));
+        withChild(number, childId, (order, child) -> routing.effects.reduced(order, was, child));
         return true;
     }
 
@@ -144,11 +145,7 @@ final class ChildReports implements Gateway.Listener {
 
     @Override
     public void absent(long number, String childId) {
-        Order order = proposals.ledger().orders().byNumber(number);
-        Child child = order == null ? null : order.child(childId);
-        if (order != null && child != null) {
-            routing.effects.absent(order, child);
-        }
+        withChild(number, childId, routing.effects::absent);
     }
 
     @Override
@@ -159,5 +156,13 @@ final class ChildReports implements Gateway.Listener {
     @Override
     public void count(RoutingEvent event) {
         listener.count(event);
+    }
+
+    private void withChild(long number, String childId, BiConsumer<Order, Child> action) {
+        Order order = proposals.ledger().orders().byNumber(number);
+        Child child = order == null ? null : order.child(childId);
+        if (order != null && child != null) {
+            action.accept(order, child);
+        }
     }
 }

@@ -5,17 +5,21 @@ import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -196,6 +200,75 @@ class SharedLevelTest {
 
         assertThat(shard.a.cancels).isEmpty();
         assertThat(pricesOf(buy)).containsExactly(5_200);
+    }
+
+    private enum Shrinking {
+        REDUCED,
+        FILLED_BY_ITS_FIRST_REPORT,
+        FILLED_BEFORE_ITS_CANCEL,
+        FILLED_WITH_NO_PRICES_YET
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void sizeThatHasLeftAColleaguesChildIsNoOtherFirmsSize(Shrinking how) {
+        long colleague = sellOnAVenueThatReduces();
+        if (how != Shrinking.FILLED_BY_ITS_FIRST_REPORT) {
+            shard.a.reports(ChildState.WORKING, 0);
+        }
+        shard.a.asks(5_000, 1_000);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+        switch (how) {
+            case REDUCED -> {
+                shard.amend(colleague, new Amendment("less", 10, 0));
+                confirmAReductionTo(10);
+            }
+            case FILLED_BY_ITS_FIRST_REPORT -> shard.a.reports(ChildState.WORKING, 990, ScriptedVenue.fill("x", 990));
+            case FILLED_BEFORE_ITS_CANCEL -> {
+                shard.cancel(colleague);
+                shard.a.reports(ChildState.CANCELLED, 990, ScriptedVenue.fill("x", 990));
+            }
+            case FILLED_WITH_NO_PRICES_YET -> shard.a.reports(ChildState.FILLED, 1_000);
+        }
+        int cancels = shard.a.cancels.size();
+
+        long buy = shard.buy(TimeInForce.IOC);
+        shard.a.asks(5_000, shard.order(colleague).children().get(0).atRisk());
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+
+        assertThat(shard.a.cancels).hasSize(cancels);
+        assertThat(pricesOf(buy)).containsExactly(5_200);
+    }
+
+    @Test
+    void aReductionThatTheFeedShowsBeforeItsConfirmationHidesNothing() {
+        long colleague = sellOnAVenueThatReduces();
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.waitMillis(10);
+        shard.amend(colleague, new Amendment("less", 10, 0));
+        shard.a.asks(5_000, 110);
+        shard.a.feedCatchesUp();
+
+        long buy = shard.buy(TimeInForce.IOC);
+        confirmAReductionTo(10);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(pricesOf(buy)).containsExactly(5_000);
+    }
+
+    private long sellOnAVenueThatReduces() {
+        shard.a.guarantees = Guarantees.ALL.withReduce(true);
+        shard.b.asks(5_200, 100);
+        return shard.submit(on("A", terms(Side.SELL, 1_000, 5_000, TimeInForce.GTC)));
+    }
+
+    private void confirmAReductionTo(long size) {
+        assertThat(shard.a.reductions).containsExactly(size);
+        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), size));
     }
 
     @Test
