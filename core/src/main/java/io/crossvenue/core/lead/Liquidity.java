@@ -213,16 +213,21 @@ final class Liquidity {
     private boolean othersCanWait(Book awaited, Terms terms, long waitNs) {
         Predicate<Book> pressed = book -> !book.equals(awaited)
                 && (ready(book) || (expected(book) && gateway(book).outOfMessages()))
-                && servingNs(book, terms) >= waitNs;
-        return waitNs > 0
-                && offers(awaited.contract(), terms, terms.size(), pressed, null)
-                        .isEmpty();
+                && showsWithinLimit(book, terms)
+                && servingNs(book, terms) >= waitNs
+                && offerBehindOwn(book, terms, terms.size(), null) != null;
+        return waitNs > 0 && books(awaited.contract(), terms).stream().noneMatch(pressed);
     }
 
-    /** Half of the time that an order keeps for its last rounds counts towards the trip. */
+    /**
+     * Half of the time that an order keeps for its last rounds counts towards the trip. With a colleague in the way, it
+     * needs two trips for the cancel, and may spend only half of its time on that.
+     */
     private long servingNs(Book book, Terms terms) {
-        long tripNs = gateway(book).timing().usualRoundTripNs() - OrderWork.lastRoundsNs(terms) / 2;
-        return gateway(book).sendingNs(queues.shares.size()) + Math.max(0, tripNs);
+        long tripNs = gateway(book).timing().usualRoundTripNs();
+        long keptNs = OrderWork.lastRoundsNs(terms);
+        long neededNs = own(book).meets(terms.yesSide(), terms.yesLimit()) ? 4 * tripNs - keptNs : tripNs - keptNs / 2;
+        return gateway(book).sendingNs(queues.shares.size()) + Math.max(0, neededNs);
     }
 
     /** A turn after every one so far. */

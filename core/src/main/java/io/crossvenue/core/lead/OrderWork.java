@@ -91,10 +91,17 @@ final class OrderWork {
         if (terms.immediate()) {
             return workForNs(terms) - lastRoundsNs(terms);
         }
-        long lifeNs = terms.expireAtMicros() == 0
+        return lifeNs(terms, createdAtMicros) - beforeExpiryNs(terms, createdAtMicros);
+    }
+
+    private static long lifeNs(Terms terms, long createdAtMicros) {
+        return terms.expireAtMicros() == 0
                 ? Long.MAX_VALUE
                 : Math.min(terms.expireAtMicros() - createdAtMicros, Long.MAX_VALUE / 1_000) * 1_000;
-        return lifeNs - Math.min(lifeNs / 2, BEFORE_EXPIRY_NS);
+    }
+
+    private static long beforeExpiryNs(Terms terms, long createdAtMicros) {
+        return Math.min(lifeNs(terms, createdAtMicros) / 2, BEFORE_EXPIRY_NS);
     }
 
     /** How long an immediate order has left once it stops waiting. */
@@ -109,6 +116,17 @@ final class OrderWork {
                 ? workForNs(terms) - timeLeftNs(terms, time.nowNs())
                 : Math.max(0, time.wallMicros() - order.createdAtMicros()) * 1_000;
         return waitForNs(terms, order.createdAtMicros()) - ageNs;
+    }
+
+    /**
+     * How long the order may wait for colleagues to step aside. Near its end that is still half of its time, since the
+     * size behind them may be all that there is.
+     */
+    long asideLeftNs(Order order, Time time) {
+        Terms terms = order.terms();
+        long waitNs = waitLeftNs(order, time);
+        long afterwardsNs = terms.immediate() ? lastRoundsNs(terms) : beforeExpiryNs(terms, order.createdAtMicros());
+        return Math.max(waitNs, waitNs / 2 + afterwardsNs / 2);
     }
 
     boolean waitsAt(String venue) {

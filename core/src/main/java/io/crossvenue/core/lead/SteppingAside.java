@@ -108,7 +108,7 @@ final class SteppingAside {
 
     /** @param doubting if given, the offers include the size that is in doubt for this turn */
     Choice choose(Order order, OrderWork work, long wanted, Predicate<Book> usable, @Nullable Turn doubting) {
-        long waitNs = work.waitLeftNs(order, time);
+        long waitNs = work.asideLeftNs(order, time);
         return choose(
                 order.key().contract(),
                 order.terms(),
@@ -193,7 +193,7 @@ final class SteppingAside {
                 terms.yesSide(),
                 leg.childYesPrice(terms),
                 false);
-        long waitNs = Math.min(cancelsNs(book, count) + WAIT_NS, work.waitLeftNs(order, time));
+        long waitNs = Math.min(cancelsNs(book, count) + WAIT_NS, work.asideLeftNs(order, time));
         Wait wait = new Wait(way, leg.size(), children, time.nowNs() + waitNs);
         liquidity.own(book.contract()).add(way);
         liquidity.claim(way.id(), null, order, leg);
