@@ -8,6 +8,9 @@
 An operator's settlement could overflow in the same way, and gets 400 at the same bound.
 A fill that is dated outside 1970 to 9999 stands without its date, so it goes by when the router heard of it. One that is already stored with an early date is in any export that has no `from`.
 
+A second tester found that the venue then went on getting orders, each of which traded and paused, with no alert. An impossible answer to a query about an open child now quarantines it. A single bad report does not.
+`AdapterFaultsTest.aVenueIsQuarantinedIfEvenItsAnswerHasImpossibleFigures` shows both.
+
 All of this is checked before the log, so old logs replay as they did.
 
 **Cost.** A real fill with such a fee is not booked until the venue reports a possible one, or an operator settles the child.

@@ -70,6 +70,9 @@ public final class Gateway {
         /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
         void absent(long order, String childId);
 
+        /** The venue has said something that cannot be true, and must get no more children. */
+        void untrustworthy(String venue, String childId, String how);
+
         void committed(long tookNs);
 
         void count(RoutingEvent event);
@@ -409,6 +412,13 @@ public final class Gateway {
     public void received(StatusPage page) {
         clock(page.atMicros());
         massStatus.received(page);
+    }
+
+    /** The child may have traded on any terms, and so may the next. */
+    public void answeredImpossibly(String childId) {
+        if (poller.watch(childId) != null) {
+            listener.untrustworthy(venue.name(), childId, "answered with an impossible size, price or fee");
+        }
     }
 
     /** The page is asked for again in any case. */

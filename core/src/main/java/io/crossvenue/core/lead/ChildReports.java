@@ -149,6 +149,13 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
+    public void untrustworthy(String venue, String childId, String how) {
+        if (proposals.ledger().quarantine(venue).isEmpty()) {
+            proposals.propose(new Command.Contradicted(venue, childId, how));
+        }
+    }
+
+    @Override
     public void committed(long tookNs) {
         routing.committed(tookNs);
     }

@@ -201,7 +201,7 @@ public sealed interface Command {
     /** Orders' numbers and versions go on from above this one. */
     record SkipTo(long count) implements Command {}
 
-    /** A venue has contradicted an order that had ended. Only older logs have it; see {@link Correct}. */
+    /** Quarantines a venue for a report that cannot be booked. Older logs also have it where newer ones have {@link Correct}. */
     record Contradicted(String venue, String childId, String how) implements Command {}
 
     /** Marks the commands that a ledger hands to its {@link HistoryIntegrity}. */

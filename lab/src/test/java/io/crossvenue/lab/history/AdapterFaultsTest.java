@@ -2,7 +2,10 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
@@ -44,5 +47,25 @@ class AdapterFaultsTest {
         assertThat(routers.liveAtVenue()).isZero();
         assertThat(routers.trade("afterwards", 100).children())
                 .allMatch(child -> child.venue().equals("alder") && child.filled() == 100);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aVenueIsQuarantinedIfEvenItsAnswerHasImpossibleFigures(boolean answersToo) {
+        adapters.get(routers.leader().id).reportsAs = report ->
+                report instanceof VenueReport.Found found && (answersToo || found.queryId() == 0)
+                        ? found.with(100, List.of(new Execution("x", 5_000, 100, 101 * Execution.FEE_MAX_MICROS)))
+                        : report;
+
+        routers.ask(front -> front.submit(Routers.key("first"), Routers.buy(100)));
+        routers.runFor(3_000);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.text().contains("impossible"))
+                .hasSize(answersToo ? 1 : 0);
+        assertThat(routers.trade("second", 100).children())
+                .extracting(Child::venue)
+                .containsExactly(answersToo ? "birch" : "alder");
     }
 }

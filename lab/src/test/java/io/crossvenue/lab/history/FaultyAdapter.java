@@ -4,6 +4,7 @@ import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.lab.policy.ForwardingAdapter;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
@@ -16,6 +17,7 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** One router's built-in adapter, with troubles that a test can cause at alder. */
 final class FaultyAdapter extends ForwardingAdapter {
@@ -31,6 +33,9 @@ final class FaultyAdapter extends ForwardingAdapter {
     /** While this is set, its feed passes on no heartbeat. */
     boolean feedSilent;
 
+    /** Every report that its order sessions hear goes through this. */
+    UnaryOperator<VenueReport> reportsAs = UnaryOperator.identity();
+
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
 
@@ -43,9 +48,25 @@ final class FaultyAdapter extends ForwardingAdapter {
         if (!venue.address().name().equals("alder")) {
             return super.openOrders(venue, shard, listener);
         }
-        OrderSession session = super.openOrders(watched("orders", venue), shard, listener);
+        OrderSession session = super.openOrders(watched("orders", venue), shard, altered(listener));
         venue.loop().schedule(0, () -> cutWhenAsked(venue.loop(), session));
         return watched("orders", OrderSession.class, losingMessages(venue.loop(), session));
+    }
+
+    private OrderSession.Listener altered(OrderSession.Listener listener) {
+        return proxy(OrderSession.Listener.class, (proxy, method, given) -> {
+            switch (method.getName()) {
+                case "report" -> listener.report(reportsAs.apply((VenueReport) given[0]));
+                case "reports" ->
+                    listener.reports(((List<?>) given[0])
+                            .stream()
+                                    .map(VenueReport.class::cast)
+                                    .map(reportsAs)
+                                    .toList());
+                default -> call(method, listener, given);
+            }
+            return null;
+        });
     }
 
     private OrderSession losingMessages(Loop loop, OrderSession session) {

@@ -191,6 +191,9 @@ public final class SessionPull implements MassStatus.Reader {
         public void absent(long order, String childId) {}
 
         @Override
+        public void untrustworthy(String venue, String childId, String how) {}
+
+        @Override
         public void committed(long tookNs) {}
 
         @Override

@@ -92,7 +92,7 @@ public final class VenueSession {
         @Override
         public void report(VenueReport report) {
             if (live()) {
-                gateway.received(ReportCheck.vetted(report));
+                gateway.received(vetted(report));
             }
         }
 
@@ -100,7 +100,7 @@ public final class VenueSession {
         public void reports(List<VenueReport> reports) {
             if (live()) {
                 List<VenueReport> vetted = new ArrayList<>(reports);
-                vetted.replaceAll(ReportCheck::vetted);
+                vetted.replaceAll(this::vetted);
                 gateway.received(vetted);
             }
         }
@@ -147,6 +147,17 @@ public final class VenueSession {
             // A leader that has been replaced would only throw its successor off the session.
             time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
             redialNs = Math.min(2 * redialNs, REDIAL_MAX_NS);
+        }
+
+        /** One bad report may be an accident. The query that follows it shows whether the venue means it. */
+        private VenueReport vetted(VenueReport report) {
+            VenueReport vetted = ReportCheck.vetted(report);
+            if (report instanceof VenueReport.Found found
+                    && found.queryId() != 0
+                    && vetted instanceof VenueReport.Unclear) {
+                gateway.answeredImpossibly(found.childId());
+            }
+            return vetted;
         }
 
         private boolean live() {
