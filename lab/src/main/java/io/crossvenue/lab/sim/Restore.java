@@ -89,7 +89,7 @@ final class Restore {
         if (asked == null || denial == null) {
             return;
         }
-        if (!saysMissing(denial)) {
+        if (!saysLost(denial)) {
             violations.add("not-recovered", "after a restore: " + denial.detail());
         } else if (!asked.front.desk().kills().contains(Kill.DESK)) {
             violations.add("restore-traded", "the desk was not stopped, although it had forgotten " + newest.id());
@@ -102,9 +102,9 @@ final class Restore {
         }
     }
 
-    /** It is called lost if a venue has named it, and otherwise unknown. */
-    private static boolean saysMissing(Refusal denial) {
-        return denial.kind() == Refusal.Kind.FORGOTTEN || denial.kind() == Refusal.Kind.NOT_FOUND;
+    /** A venue took the order's child, and every simulated venue lists, so "unknown order" would be a wrong answer. */
+    private static boolean saysLost(Refusal denial) {
+        return denial.kind() == Refusal.Kind.FORGOTTEN;
     }
 
     private static boolean isOutvotedEverywhere(SimRouter router) {
@@ -133,7 +133,7 @@ final class Restore {
             }
         } else if (router.forgetful()) {
             violations.add("not-recovered", "a router with its disk from before a restore is not ready");
-        } else if (denial == null || !saysMissing(denial)) {
+        } else if (denial == null || !saysLost(denial)) {
             violations.add("restore-traded", "a disk from before the restore brought back " + forgotten.id());
         }
     }
