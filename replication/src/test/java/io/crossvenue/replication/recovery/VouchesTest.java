@@ -61,6 +61,18 @@ class VouchesTest {
         }
     }
 
+    @Test
+    void soIsOneThatIsHeldUpBeforeItsLinksAreDialled() {
+        hosts.get(0).pause();
+        vouches.get(0).without(2);
+        world.runFor(Duration.ofSeconds(10));
+
+        hosts.get(0).resume();
+        world.runFor(Duration.ofSeconds(5));
+
+        assertThat(heard).containsExactly("0 without 2");
+    }
+
     private Vouches start(int router) {
         VirtualHost host = world.machine("n" + router).start();
         hosts.add(host);
