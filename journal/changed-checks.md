@@ -206,4 +206,4 @@ A model-run reviewer replayed `BaselineTest`'s seed 5, and found that the check 
 
 ### Tests changed with `a29fb336` and `b8967f77`
 A model-run developer who wrote neither read them. `CancelLogTest` asserts the same of a list of entries. `MixedBackupTest` now requires the answer for a lost order, and `Restore` takes that or "unknown":
-both still fail if a forgotten order comes back, but `Restore` does not check which of the two is due.
+both still fail if a forgotten order comes back. `Restore` has since come to require the answer for a lost order too, because a venue always lists the order that it asks for.
