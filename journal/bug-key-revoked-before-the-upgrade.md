@@ -10,7 +10,7 @@
 There a sheet can hold only keys that are valid now, and `issue-key` gives new ones.
 
 **What failed.** Marking only the traders concerned: a second tester brought the key back under another name. Then reading the keys of `init` from `first-desk`: a third tester replaced the leader's disk.
-Then marking only after `revoke-key NAME all`, which missed a key that one sheet gave and another replaced. With the wider mark, the reading of `first-desk` and its `ForgottenKeysTest` are gone.
+Then marking only after `revoke-key NAME all`, which missed a key that one sheet gave and another replaced, and, as a model-run tester of routing showed, one whose lines had been dropped after 10,000 changes. With the wider mark, the reading of `first-desk` and its `ForgottenKeysTest` are gone.
 
 **Cost.** On a marked desk no sheet can give a key, and most upgraded desks that are kept by sheets are marked. Nothing that was stored can tell a leaked key from a new one.
 
