@@ -108,8 +108,19 @@ class CommandOutcomeTest {
         assertThat(run.err().contains(DOUBT)).as(run.err()).isEqualTo(doubt);
     }
 
-    @Test
-    void a503ThatIsNotARoutersLeavesADoubt() throws IOException {
+    @ParameterizedTest
+    @ValueSource(strings = {"buy C0 1 0.5", "cancel A", "amend A --size 1", "explain A"})
+    void aCallAboutALostOrderIsNotRepeatedAndNoRepeatIsAdvised(String command) throws IOException {
+        CommandRun run = routers.add(saying(504, "{\"detail\":\"it is lost\",\"lost\":true}"))
+                .add(saying(422))
+                .run(command);
+
+        assertThat(run.exit()).isEqualTo(1);
+        assertThat(run.err()).contains("it is lost").doesNotContain("repeat");
+        assertThat(heard).hasSize(1);
+    }
+
+    @Test void a503ThatIsNotARoutersLeavesADoubt() throws IOException {
         HttpHandler balancer = exchange -> {
             exchange.sendResponseHeaders(503, -1);
             exchange.close();

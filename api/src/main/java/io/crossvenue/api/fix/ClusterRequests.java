@@ -45,13 +45,14 @@ final class ClusterRequests {
     static boolean passing(Refusal refusal) {
         return switch (refusal.kind()) {
             case TOO_FAST, FLOODED, UNAVAILABLE, OUTCOME_UNKNOWN -> true;
-            case INVALID, NOT_FOUND, CONFLICT, OVERTAKEN, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN -> false;
+            case INVALID, NOT_FOUND, CONFLICT, OVERTAKEN, NOT_ALLOWED, NEVER_ENTERED, FORGOTTEN, MAY_BE_LOST -> false;
         };
     }
 
-    static Refusal refusalIn(Throwable failure) {
+    /** A name that may be lost is searched for like any that is not found. The tombstone at the end brings the doubt back. */
+static Refusal refusalIn(Throwable failure) {
         if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
-            return refusal;
+return refusal.kind() == Refusal.Kind.MAY_BE_LOST ? new Refusal(Refusal.Kind.NOT_FOUND, refusal.detail()) : refusal;
         }
         throw new IllegalStateException(failure);
     }

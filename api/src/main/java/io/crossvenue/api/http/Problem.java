@@ -15,15 +15,15 @@ final class Problem extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
     private final int status;
-    private final @Nullable PartlySaved partly;
+    private final @Nullable Refusal refusal;
 
     Problem(int status, String detail) {
         this(status, detail, null);
     }
 
-    private Problem(int status, String detail, @Nullable PartlySaved partly) {
+    private Problem(int status, String detail, @Nullable Refusal refusal) {
         super(detail, null, false, false);
-        this.partly = partly;
+        this.refusal = refusal;
         this.status = status;
     }
 
@@ -38,7 +38,7 @@ final class Problem extends RuntimeException {
             return problem;
         } else if (failure instanceof Refusal refusal) {
             return new Problem(
-                    status(refusal.kind()), refusal.detail(), refusal instanceof PartlySaved partly ? partly : null);
+                    status(refusal.kind()), refusal.detail(), refusal);
         }
         LOG.error("A request failed", failure);
         return new Problem(500, "the router failed on this request, and has logged why; the outcome is unknown");
@@ -53,7 +53,7 @@ final class Problem extends RuntimeException {
             case NOT_ALLOWED -> 422;
             case TOO_FAST, FLOODED -> 429;
             case UNAVAILABLE -> 503;
-            case OUTCOME_UNKNOWN, FORGOTTEN -> 504;
+            case OUTCOME_UNKNOWN, FORGOTTEN, MAY_BE_LOST -> 504;
         };
     }
 
@@ -66,7 +66,9 @@ final class Problem extends RuntimeException {
                 .text("title", HttpResponseStatus.valueOf(status).reasonPhrase())
                 .number("status", status)
                 .text("detail", getMessage());
-        if (partly != null) {
+        if (refusal != null && (refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.MAY_BE_LOST)) {
+out.flag("lost", true);
+} else if (refusal instanceof PartlySaved partly) {
             out.numbers("shardsWithIt", partly.shardsWithIt()).numbers("shardsWithoutIt", partly.shardsWithoutIt());
         }
     }

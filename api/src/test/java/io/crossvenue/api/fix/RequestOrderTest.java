@@ -416,8 +416,18 @@ class RequestOrderTest extends OneOrderFixture {
         assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=0");
     }
 
-    @Test
-    void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
+    @ParameterizedTest
+    @CsvSource({"H, 11=held", "F, 11=x|41=held", "G, 11=x|41=held|38=5|40=2|44=0.55"})
+    void aNameThatMayBeLostIsNotCalledUnknownAndIsStillKeptOut(String type, String fields) {
+        cluster.historyLost = true;
+
+        alice.send(type, fields + "|55=RAIN|54=1");
+        bench.pass(1);
+        
+assertThat(alice.heard(35, 39, 380, 58)).as("the tombstone's answer").containsExactly("35=j 380=0 58=history was lost");
+    }
+
+    @Test void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
         enterAndReplace();
         cluster.down = true;
 

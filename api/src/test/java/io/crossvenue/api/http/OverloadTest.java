@@ -115,7 +115,9 @@ class OverloadTest {
         "TOO_FAST,429",
         "FLOODED,429",
         "UNAVAILABLE,503",
-        "OUTCOME_UNKNOWN,504"
+        "OUTCOME_UNKNOWN,504",
+"FORGOTTEN,504",
+"MAY_BE_LOST,504"
     })
     void eachRefusalHasItsStatusAndGivesItsPlaceBack(Refusal.Kind kind, int status) {
         try (TestServer server = server(100)) {
@@ -124,6 +126,7 @@ class OverloadTest {
                 HttpResponse<String> answer = server.call("POST", "/v1/orders", ALICE, ORDER);
                 assertThat(answer.statusCode()).isEqualTo(status);
                 assertThat(answer.body()).contains("as scripted");
+assertThat(answer.body().contains("\"lost\":true")).isEqualTo(status == 504 && kind != Refusal.Kind.OUTCOME_UNKNOWN);
             }
         }
     }

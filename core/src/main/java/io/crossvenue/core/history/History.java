@@ -51,6 +51,16 @@ public interface History {
     /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */
     long unnamedThroughMicros();
 
+    /**
+     * Whether an order that cannot be found may be such a lost one, from after this time. A start alone is no reason to think
+     * so, once no list is to come. While the shard is closed, {@link #doubting} applies instead.
+     */
+    default boolean mayLackOrdersSince(long micros) {
+        return unnamedThroughMicros() > Math.max(0, micros)
+                && !restart().closed()
+                && (lastLossMicros() != 0 || !restart().unchecked().isEmpty());
+    }
+
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
     String loss();
 

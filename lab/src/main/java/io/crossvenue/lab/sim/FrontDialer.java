@@ -125,7 +125,7 @@ final class FrontDialer implements Dialer {
                 refusal -> {
                     first.run();
                     switch (refusal.kind()) {
-                        case OUTCOME_UNKNOWN, FORGOTTEN -> answer.unknown(refusal.detail());
+                        case OUTCOME_UNKNOWN, FORGOTTEN, MAY_BE_LOST -> answer.unknown(refusal.detail());
                         case NEVER_ENTERED -> answer.neverEntered(refusal.detail());
                         case UNAVAILABLE -> answer.unavailable(refusal.detail());
                         case TOO_FAST -> answer.tooFast(refusal.detail());

@@ -1,5 +1,7 @@
 package io.crossvenue.lab.history;
 
+import io.crossvenue.core.order.OrderIds;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -221,8 +223,42 @@ class VenueAwayAtStartTest {
         assertThat(routers.birch.stats().orders()).isZero();
     }
 
-    @Test
-    void aWaivedVenueStillShowsTheLossWhenItIsBack() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noOrderIsCalledUnknownUntilAWaivedVenueHasListed(boolean forgotten) {
+        backUp();
+        OrderKey key = Routers.key("forgotten");
+        OrderRef byId = new OrderRef.ById(
+                forgotten ? routers.rest("forgotten").id() : new OrderIds("K7Q2M9XA", shardOfC0()).of(7, key));
+        routers.play(new VenueEvent.Cut(20.0));
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(500);
+
+        assertThat(answersAbout(byId)).containsOnly(Refusal.Kind.FORGOTTEN);
+        assertThat(answersAbout(new OrderRef.ByKey(key))).containsOnly(Refusal.Kind.MAY_BE_LOST);
+        long staleAtMicros = routers.world.wallMicros() + 1_000_000;
+        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key, null, staleAtMicros))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+
+        routers.runFor(30_000);
+assertThat(answersAbout(byId)).containsOnly(forgotten ? Refusal.Kind.FORGOTTEN : Refusal.Kind.NOT_FOUND);
+        assertThat(answersAbout(new OrderRef.ByKey(Routers.key("other")))).containsOnly(Refusal.Kind.NOT_FOUND);
+    }
+
+    private List<Refusal.Kind> answersAbout(OrderRef ref) {
+        return routers.nodes.stream()
+                .flatMap(node -> Stream.of(
+                        routers.refusal(node.send(front -> front.order(Routers.ANN, ref))),
+                        routers.refusal(node.send(front -> front.cancel(Routers.ANN, ref, null)))))
+                .toList();
+    }
+
+    private static int shardOfC0() {
+        return OrderIds.shardOfContract("C0", SHARDS);
+    }
+
+    @Test void aWaivedVenueStillShowsTheLossWhenItIsBack() {
         forgetATradeAtAlder();
         routers.play(new VenueEvent.Cut(20.0));
         start(Storage::restore);

@@ -20,7 +20,7 @@ final class NoticeFormat {
 
     private static final EnumCodes<Refusal.Kind> KIND = new EnumCodes<>(
             Refusal.Kind.class,
-            "INVALID NOT_FOUND CONFLICT NOT_ALLOWED TOO_FAST UNAVAILABLE OUTCOME_UNKNOWN NEVER_ENTERED FORGOTTEN FLOODED OVERTAKEN");
+            "INVALID NOT_FOUND CONFLICT NOT_ALLOWED TOO_FAST UNAVAILABLE OUTCOME_UNKNOWN NEVER_ENTERED FORGOTTEN FLOODED OVERTAKEN MAY_BE_LOST");
 
     private NoticeFormat() {}
 

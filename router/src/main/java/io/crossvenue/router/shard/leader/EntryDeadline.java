@@ -85,13 +85,18 @@ public final class EntryDeadline {
         ahead.requireInTime(terms);
     }
 
+    long keptSinceMicros() {
+        return term.wallMicros() - retentionMicros;
+    }
+
     /** No venue can name a lost replacement, so no ClOrdID is called unknown for as long as lost orders are remembered. */
     void requireNoLostNames() {
-        long lossMicros = term.leader.ahead().history().lastLossMicros();
-        if (lossMicros != 0 && term.wallMicros() - lossMicros <= retentionMicros) {
+        History history = term.leader.ahead().history();
+long lossMicros = history.lastLossMicros();
+if ((lossMicros != 0 && lossMicros >= keptSinceMicros()) || history.mayLackOrdersSince(keptSinceMicros())) {
             throw new Refusal(
                     Kind.FORGOTTEN,
-                    "no order has this ClOrdID now, but the cluster has lost history, in which one may have had it;"
+                    "no order has this ClOrdID now, but one that the cluster has lost may have had it;"
                             + " ask by the order's OrderID(37)");
         }
     }

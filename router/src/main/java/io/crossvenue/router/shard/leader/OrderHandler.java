@@ -267,13 +267,13 @@ public final class OrderHandler {
         OrderSearch search = new OrderSearch(ahead().ids(), owner, ref);
         Order known = search.in(ahead().orders());
         if (known != null) {
-            then.accept(search.result(known, Optional.empty(), ahead().history()));
+            then.accept(search.result(known, Optional.empty(), ahead().history(), deadline.keptSinceMicros()));
         } else {
             lookup.read(
                     caller,
                     search::stored,
                     (stored, through) ->
-                            then.accept(search.result(search.in(ahead().orders()), stored, ahead().history())));
+                            then.accept(search.result(search.in(ahead().orders()), stored, ahead().history(), deadline.keptSinceMicros())));
         }
     }
 

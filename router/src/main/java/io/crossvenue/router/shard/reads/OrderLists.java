@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.reads;
 
+import java.util.function.LongSupplier;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
@@ -30,23 +31,25 @@ final class OrderLists {
     private final CommittedLedger committed;
     private final StreamFollowers followers;
     private final Stored archive;
+private final LongSupplier keptSinceMicros;
 
     /** Reads the archive for a caller. What follows may throw a {@link Refusal}. */
     interface Stored {
         <T> void read(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then);
     }
 
-    OrderLists(Host host, CommittedLedger committed, StreamFollowers followers, Stored archive) {
+    OrderLists(Host host, CommittedLedger committed, StreamFollowers followers, Stored archive, LongSupplier keptSinceMicros) {
         this.host = host;
         this.committed = committed;
         this.followers = followers;
         this.archive = archive;
+this.keptSinceMicros = keptSinceMicros;
     }
 
     void get(Caller caller, Call.Get call) {
         OrderSearch search = new OrderSearch(committed.ids(), call.owner(), call.order());
         Consumer<Optional<Order>> answer = stored -> caller.tell(
-                new Notice.One(caller.id(), search.result(committed.find(search), stored, committed.history()), false));
+                new Notice.One(caller.id(), search.result(committed.find(search), stored, committed.history(), keptSinceMicros.getAsLong()), false));
         if (committed.find(search) != null) {
             answer.accept(Optional.empty());
         } else {

@@ -27,8 +27,12 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         return number() > 0 ? Optional.ofNullable(orders.byNumber(number())) : Optional.empty();
     }
 
-    /** Another trader's order is as unknown as one that does not exist. */
-    public Order result(@Nullable Order inMemory, Optional<Order> stored, History history) {
+    /**
+ * Another trader's order is as unknown as one that does not exist.
+ *
+ * @param keptSinceMicros an order that was lost before then would have been removed by now
+ */
+    public Order result(@Nullable Order inMemory, Optional<Order> stored, History history, long keptSinceMicros) {
         Order order = inMemory == null ? stored.orElse(null) : inMemory;
         String lostId = order == null ? lostId(history) : null;
         if (lostId != null) {
@@ -39,9 +43,22 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
         if (order == null
                 || (ref instanceof OrderRef.ById byId && !byId.orderId().equals(order.id()))
                 || !(owner.isEmpty() || owner.equals(order.key().trader()))) {
-            throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+            throw history.mayLackOrdersSince(keptSinceMicros) ? doubt() : unknown();
         }
         return order;
+    }
+
+    private static Refusal unknown() {
+        return new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+    }
+
+    /** Over FIX a key may be another kind of name, so its search must be able to go on. */
+    private Refusal doubt() {
+        String why = "no such order is known now, but the cluster may have lost it, and it may have traded: ask an operator to reconcile";
+        if (ref instanceof OrderRef.ByKey) {
+            return new Refusal(Refusal.Kind.MAY_BE_LOST, why);
+        }
+        return number() > 0 ? new Refusal(Refusal.Kind.FORGOTTEN, why) : unknown();
     }
 
     /** Nothing tells whose a lost order was, so one that is asked for by its id is not limited to its owner. */
