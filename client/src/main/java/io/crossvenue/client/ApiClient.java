@@ -256,9 +256,9 @@ public final class ApiClient {
                     continue;
                 } else if (status < 500 && status != LocalRouter.MISDIRECTED) {
                     refuse(request, status, trouble, partly);
-} else if (problem(answer).has("lost")) {
-throw new IllegalStateException(trouble);
-}
+                } else if (problem(answer).has("lost")) {
+                    throw new IllegalStateException(trouble);
+                }
                 // An upload's later steps may still be missing, so it is repeated.
                 partly = problem(answer).has("shardsWithIt") && !request.type().equals(CSV) ? trouble : partly;
                 // A balancer may say 503 of a request that it had passed on.

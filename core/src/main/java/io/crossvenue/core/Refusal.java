@@ -47,8 +47,8 @@ public class Refusal extends RuntimeException {
         /** A submit's {@code enterBy} has passed. No copy of it has become an order, and none ever will. */
         NEVER_ENTERED,
         /** No order can come of this submit now, but one that it made may have been lost, or removed for its age. */
-FORGOTTEN,
-/** No order has this key now, but one that the cluster has lost may have had it. */
-MAY_BE_LOST
+        FORGOTTEN,
+        /** No order has this key now, but one that the cluster has lost may have had it. */
+        MAY_BE_LOST
     }
 }

@@ -120,7 +120,8 @@ class CommandOutcomeTest {
         assertThat(heard).hasSize(1);
     }
 
-    @Test void a503ThatIsNotARoutersLeavesADoubt() throws IOException {
+    @Test
+    void a503ThatIsNotARoutersLeavesADoubt() throws IOException {
         HttpHandler balancer = exchange -> {
             exchange.sendResponseHeaders(503, -1);
             exchange.close();

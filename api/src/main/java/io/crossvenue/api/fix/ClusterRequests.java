@@ -50,9 +50,11 @@ final class ClusterRequests {
     }
 
     /** A name that may be lost is searched for like any that is not found. The tombstone at the end brings the doubt back. */
-static Refusal refusalIn(Throwable failure) {
+    static Refusal refusalIn(Throwable failure) {
         if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
-return refusal.kind() == Refusal.Kind.MAY_BE_LOST ? new Refusal(Refusal.Kind.NOT_FOUND, refusal.detail()) : refusal;
+            return refusal.kind() == Refusal.Kind.MAY_BE_LOST
+                    ? new Refusal(Refusal.Kind.NOT_FOUND, refusal.detail())
+                    : refusal;
         }
         throw new IllegalStateException(failure);
     }

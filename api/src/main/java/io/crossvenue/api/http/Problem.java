@@ -37,8 +37,7 @@ final class Problem extends RuntimeException {
         } else if (failure instanceof Problem problem) {
             return problem;
         } else if (failure instanceof Refusal refusal) {
-            return new Problem(
-                    status(refusal.kind()), refusal.detail(), refusal);
+            return new Problem(status(refusal.kind()), refusal.detail(), refusal);
         }
         LOG.error("A request failed", failure);
         return new Problem(500, "the router failed on this request, and has logged why; the outcome is unknown");
@@ -66,9 +65,10 @@ final class Problem extends RuntimeException {
                 .text("title", HttpResponseStatus.valueOf(status).reasonPhrase())
                 .number("status", status)
                 .text("detail", getMessage());
-        if (refusal != null && (refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.MAY_BE_LOST)) {
-out.flag("lost", true);
-} else if (refusal instanceof PartlySaved partly) {
+        if (refusal != null
+                && (refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.MAY_BE_LOST)) {
+            out.flag("lost", true);
+        } else if (refusal instanceof PartlySaved partly) {
             out.numbers("shardsWithIt", partly.shardsWithIt()).numbers("shardsWithoutIt", partly.shardsWithoutIt());
         }
     }

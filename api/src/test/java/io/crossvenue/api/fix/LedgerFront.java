@@ -274,8 +274,10 @@ final class LedgerFront implements Front {
                 ? ledger.orders().byNumber(ledger.ids().number(byId.orderId()))
                 : ledger.orders().byKey(((OrderRef.ByKey) ref).key());
         if (order == null || !(viewer.operator() || order.key().trader().equals(viewer.name()))) {
-            throw new Refusal(historyLost && ref instanceof OrderRef.ByKey ? Refusal.Kind.MAY_BE_LOST : Refusal.Kind.NOT_FOUND, "unknown order");
-} else if (order.id().equals(lostId)) {
+            throw new Refusal(
+                    historyLost && ref instanceof OrderRef.ByKey ? Refusal.Kind.MAY_BE_LOST : Refusal.Kind.NOT_FOUND,
+                    "unknown order");
+        } else if (order.id().equals(lostId)) {
             throw new Refusal(Refusal.Kind.FORGOTTEN, "the order is lost");
         }
         return order;

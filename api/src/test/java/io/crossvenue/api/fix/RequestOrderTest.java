@@ -423,11 +423,14 @@ class RequestOrderTest extends OneOrderFixture {
 
         alice.send(type, fields + "|55=RAIN|54=1");
         bench.pass(1);
-        
-assertThat(alice.heard(35, 39, 380, 58)).as("the tombstone's answer").containsExactly("35=j 380=0 58=history was lost");
+
+        assertThat(alice.heard(35, 39, 380, 58))
+                .as("the tombstone's answer")
+                .containsExactly("35=j 380=0 58=history was lost");
     }
 
-    @Test void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
+    @Test
+    void aCancelThatFindsNoLeaderGetsTheReasonThatTellsAnEngineToMove() {
         enterAndReplace();
         cluster.down = true;
 

@@ -116,8 +116,8 @@ class OverloadTest {
         "FLOODED,429",
         "UNAVAILABLE,503",
         "OUTCOME_UNKNOWN,504",
-"FORGOTTEN,504",
-"MAY_BE_LOST,504"
+        "FORGOTTEN,504",
+        "MAY_BE_LOST,504"
     })
     void eachRefusalHasItsStatusAndGivesItsPlaceBack(Refusal.Kind kind, int status) {
         try (TestServer server = server(100)) {
@@ -126,7 +126,8 @@ class OverloadTest {
                 HttpResponse<String> answer = server.call("POST", "/v1/orders", ALICE, ORDER);
                 assertThat(answer.statusCode()).isEqualTo(status);
                 assertThat(answer.body()).contains("as scripted");
-assertThat(answer.body().contains("\"lost\":true")).isEqualTo(status == 504 && kind != Refusal.Kind.OUTCOME_UNKNOWN);
+                assertThat(answer.body().contains("\"lost\":true"))
+                        .isEqualTo(status == 504 && kind != Refusal.Kind.OUTCOME_UNKNOWN);
             }
         }
     }

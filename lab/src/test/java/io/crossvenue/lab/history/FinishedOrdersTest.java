@@ -168,6 +168,37 @@ class FinishedOrdersTest {
         assertThat(routers.childrenAtVenue()).isEqualTo(41);
     }
 
+    /** That replica's disk is slow to store them, so the others hear that no archive has them. */
+    @Test
+    void ordersThatOnlyTheLeaderKeptThroughALossDoNotTradeAgainWithoutIt() {
+        routers = Routers.trading(1);
+        Routers.Node keeper = routers.follower();
+        keeper.archiveStalled = true;
+        trade(20);
+        makeLeader(keeper);
+        for (Routers.Node node : routers.others(keeper)) {
+            node.host.kill();
+            node.machine.start().disk().delete(Path.of("/data/shard-0/archive"));
+            node.start();
+        }
+        routers.runFor(1_000);
+        Routers.Node vouched = routers.others(keeper).get(0);
+        vouched.router.vouchWithout(vouched.id);
+        routers.runFor(100);
+        keeper.releaseArchive();
+        routers.awaitReady();
+        assertThat(routers.leader()).isSameAs(keeper);
+        assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
+        routers.runFor(2_000);
+        routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
+
+        keeper.host.kill();
+        routers.awaitReady();
+
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                .hasMessageContaining("which the cluster has lost");
+    }
+
     /** The lists go back a minute less than orders are kept, and an order's deadline can be half that time ahead. */
     @Test
     void aLostOrderThatIsTooOldForTheVenuesListIsNotDeniedAndItsTraderIsToldToStop() {

@@ -1,7 +1,5 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.core.order.OrderIds;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
@@ -15,6 +13,7 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -28,6 +27,7 @@ import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -242,7 +242,7 @@ class VenueAwayAtStartTest {
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
 
         routers.runFor(30_000);
-assertThat(answersAbout(byId)).containsOnly(forgotten ? Refusal.Kind.FORGOTTEN : Refusal.Kind.NOT_FOUND);
+        assertThat(answersAbout(byId)).containsOnly(forgotten ? Refusal.Kind.FORGOTTEN : Refusal.Kind.NOT_FOUND);
         assertThat(answersAbout(new OrderRef.ByKey(Routers.key("other")))).containsOnly(Refusal.Kind.NOT_FOUND);
     }
 
@@ -258,7 +258,8 @@ assertThat(answersAbout(byId)).containsOnly(forgotten ? Refusal.Kind.FORGOTTEN :
         return OrderIds.shardOfContract("C0", SHARDS);
     }
 
-    @Test void aWaivedVenueStillShowsTheLossWhenItIsBack() {
+    @Test
+    void aWaivedVenueStillShowsTheLossWhenItIsBack() {
         forgetATradeAtAlder();
         routers.play(new VenueEvent.Cut(20.0));
         start(Storage::restore);

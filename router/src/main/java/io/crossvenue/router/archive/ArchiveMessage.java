@@ -12,8 +12,10 @@ sealed interface ArchiveMessage {
      *
      * @param synced how far its orders are durable, and known to be those of its log
      * @param held how far it has orders at all
+     * @param logAfter the orders after this one come from its own log
      */
-    record Standing(long synced, long held, long wholeAfter, long lostThrough) implements ArchiveMessage {}
+    record Standing(long synced, long held, long wholeAfter, long lostThrough, long logAfter)
+            implements ArchiveMessage {}
 
     /**
      * Asks for {@link Orders}.

@@ -108,6 +108,14 @@ final class ArchivePeers {
                 .toList();
     }
 
+    /** Where a gap after the position ends: at the first order that some replica's log still has. */
+    long gapEndAfter(long position) {
+        return archivePeers.stream()
+                .mapToLong(archivePeer -> archivePeer.standing.logAfter())
+                .filter(logAfter -> logAfter > position)
+                .reduce(Long.MAX_VALUE, Math::min);
+    }
+
     /** Where the last accepted loss ends, in this archive or any in reach. */
     long lostThrough() {
         return archivePeers.stream()
@@ -133,7 +141,7 @@ final class ArchivePeers {
 
     /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
     private final class Fellow implements Link.Handler {
-        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0);
+        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0, 0);
 
         private final int router;
         private ArchiveMessage.Standing standing = UNKNOWN;

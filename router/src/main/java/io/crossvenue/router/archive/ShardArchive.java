@@ -37,6 +37,9 @@ public final class ShardArchive implements Archive {
     /** A start reads the unindexed orders again, so a quiet shard should have few. */
     private static final int SYNCS_FOR_EACH_INDEX = 10;
 
+    /** Once past a gap, a replica stores what its log has. The others wait this long for that before they call the rest lost. */
+    private static final long AFTER_LOSS_NS = 10_000_000_000L;
+
     private final Host host;
     private final Loop loop;
     private final int shard;
@@ -68,6 +71,9 @@ public final class ShardArchive implements Archive {
     /** Known at once, so that trading stops before the store goes on without those orders. */
     private long acceptedLossThrough;
 
+    private long lossHeard;
+    private long lossHeardNs;
+
     private int writes;
     private long syncs;
     private boolean gathering;
@@ -89,12 +95,14 @@ public final class ShardArchive implements Archive {
         this.loop = loop;
         this.shard = shard;
         this.options = options;
+        lossHeardNs = loop.nowNs() - AFTER_LOSS_NS;
         workers = new StoreWorkers(
                 loop, new StoreFolder(host, folder, stores), shard, membership.replicas() > 1, options);
         held = workers.position().through();
         durable = held;
         checked = workers.countedThrough() == 0;
         archivePeers = new ArchivePeers(standing(), new FromFellows());
+        lossHeard = lostThrough();
         copier = new Copier(host, loop, archivePeers, this::advance);
         archivePeers.connect(loop, peers, membership, shard);
         retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
@@ -184,18 +192,21 @@ public final class ShardArchive implements Archive {
     @Override
     public @Nullable Gap gap(long evictedThrough) {
         return held < Math.min(copyThrough, evictedThrough)
-                ? new Gap(archivePeers.sourceAfter(held, null) != null, archivePeers.unheard())
+                ? new Gap(
+                        archivePeers.sourceAfter(held, null) != null || loop.nowNs() - lossHeardNs < AFTER_LOSS_NS,
+                        archivePeers.unheard())
                 : null;
     }
 
     @Override
     public void acceptLoss() {
-        long through = copyThrough;
-        Gap gap = gap(through);
+        Gap gap = gap(copyThrough);
         if (gap != null && gap.isLoss() && !rewinding) {
+            long through = Math.min(copyThrough, archivePeers.gapEndAfter(held));
             LOG.error("Shard {} goes on without the finished orders with versions {} to {}", shard, held + 1, through);
             host.count(ArchiveEvent.LOSS_ACCEPTED);
             acceptedLossThrough = through;
+            noteLoss();
             checked = true;
             write(into -> into.acceptLoss(through), this::announce);
         }
@@ -252,6 +263,13 @@ public final class ShardArchive implements Archive {
             host.count(ArchiveEvent.READ_REFUSED);
         }
         return taken;
+    }
+
+    private void noteLoss() {
+        if (lostThrough() > lossHeard) {
+            lossHeard = lostThrough();
+            lossHeardNs = loop.nowNs();
+        }
     }
 
     private void leaveToPeers(long through) {
@@ -412,12 +430,13 @@ public final class ShardArchive implements Archive {
     private ArchiveMessage.Standing standing() {
         ArchivePosition position = workers.position();
         return new ArchiveMessage.Standing(
-                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough());
+                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough(), copyThrough);
     }
 
     private final class FromFellows implements ArchivePeers.Listener {
         @Override
         public void standingChanged() {
+            noteLoss();
             advance();
         }
 

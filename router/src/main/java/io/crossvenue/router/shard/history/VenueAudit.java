@@ -20,12 +20,13 @@ import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Collectors;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -81,7 +82,9 @@ final class VenueAudit implements MassStatus.Reader {
         LEFT_OVER,
         /** Its order has been removed for its age, or was in an archive whose loss is known. Neither shows a new loss. */
         GONE,
-        FORGOTTEN
+        FORGOTTEN,
+        /** Besides any of those: a later leader may lack its order, and must not take a repeat for new. */
+        LOST_ELSEWHERE
     }
 
     VenueAudit(Host host, LeaderTerm term, ArchiveLookup lookup, String venue, ArchiveOptions options) {
@@ -276,9 +279,11 @@ final class VenueAudit implements MassStatus.Reader {
 
     private void searchArchive(List<ListedChild> children, Runnable goOn) {
         OrderIds ids = ahead().ids();
+        Predicate<Order> lostElsewhere = lookup.lostElsewhere();
         lookup.read(
-                archive -> findAll(archive, ids, children),
+                archive -> findAll(archive, ids, children, lostElsewhere),
                 (found, through) -> {
+                    name(found.getOrDefault(Finding.LOST_ELSEWHERE, List.of()));
                     found.getOrDefault(Finding.LEFT_OVER, List.of()).forEach(this::leftOver);
                     gone(found.getOrDefault(Finding.GONE, List.of()));
                     found.getOrDefault(Finding.TRIMMED, List.of()).forEach(this::trimmed);
@@ -290,13 +295,21 @@ final class VenueAudit implements MassStatus.Reader {
     }
 
     /** Runs on the archive's thread, and reads each order once. */
-    private Map<Finding, List<ListedChild>> findAll(FinishedOrders archive, OrderIds ids, List<ListedChild> children) {
+    private Map<Finding, List<ListedChild>> findAll(
+            FinishedOrders archive, OrderIds ids, List<ListedChild> children, Predicate<Order> lostElsewhere) {
         Map<Long, Optional<Order>> orders = new HashMap<>();
-        return children.stream().collect(Collectors.groupingBy(listed -> {
+        Map<Finding, List<ListedChild>> found = new EnumMap<>(Finding.class);
+        for (ListedChild listed : children) {
             long number = ids.number(OrderIds.parentOf(listed.childId()));
             Optional<Order> order = orders.computeIfAbsent(number, key -> Optional.ofNullable(archive.byNumber(key)));
-            return find(archive, number, order.orElse(null), listed);
-        }));
+            found.computeIfAbsent(find(archive, number, order.orElse(null), listed), any -> new ArrayList<>())
+                    .add(listed);
+            if (order.filter(lostElsewhere).isPresent()) {
+                found.computeIfAbsent(Finding.LOST_ELSEWHERE, any -> new ArrayList<>())
+                        .add(listed);
+            }
+        }
+        return found;
     }
 
     private Finding find(FinishedOrders archive, long number, @Nullable Order order, ListedChild listed) {

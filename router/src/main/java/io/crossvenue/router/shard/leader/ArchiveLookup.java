@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.RouterEvent;
@@ -14,6 +15,7 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.reads.ArchiveReader;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,6 +44,13 @@ public final class ArchiveLookup {
     Command.@Nullable Checked surelyNew(OrderKey key) {
         long through = forCallers.through();
         return through >= evicted() && !archive.mayHold(key) ? new Command.Checked(through, Holding.NONE) : null;
+    }
+
+    /** Tells whether a stored order is in a gap that another replica has, and this one has not. Any thread may use the result. */
+    public Predicate<Order> lostElsewhere() {
+        long here = archive.passedLossThrough();
+        long anywhere = history().archiveLostThrough();
+        return order -> order.version() > here && order.version() <= anywhere;
     }
 
     /** What follows may throw a {@link Refusal}. It does not follow if the caller has gone. */

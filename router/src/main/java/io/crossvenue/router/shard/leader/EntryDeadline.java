@@ -92,8 +92,8 @@ public final class EntryDeadline {
     /** No venue can name a lost replacement, so no ClOrdID is called unknown for as long as lost orders are remembered. */
     void requireNoLostNames() {
         History history = term.leader.ahead().history();
-long lossMicros = history.lastLossMicros();
-if ((lossMicros != 0 && lossMicros >= keptSinceMicros()) || history.mayLackOrdersSince(keptSinceMicros())) {
+        long lossMicros = history.lastLossMicros();
+        if ((lossMicros != 0 && lossMicros >= keptSinceMicros()) || history.mayLackOrdersSince(keptSinceMicros())) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "no order has this ClOrdID now, but one that the cluster has lost may have had it;"

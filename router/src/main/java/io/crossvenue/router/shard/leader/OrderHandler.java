@@ -272,8 +272,8 @@ public final class OrderHandler {
             lookup.read(
                     caller,
                     search::stored,
-                    (stored, through) ->
-                            then.accept(search.result(search.in(ahead().orders()), stored, ahead().history(), deadline.keptSinceMicros())));
+                    (stored, through) -> then.accept(search.result(
+                            search.in(ahead().orders()), stored, ahead().history(), deadline.keptSinceMicros())));
         }
     }
 

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.reads;
 
-import java.util.function.LongSupplier;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Orders, pages of them and streams' catch-ups, each drawn from the committed ledger and the archive together. */
 final class OrderLists {
@@ -31,25 +31,32 @@ final class OrderLists {
     private final CommittedLedger committed;
     private final StreamFollowers followers;
     private final Stored archive;
-private final LongSupplier keptSinceMicros;
+    private final LongSupplier keptSinceMicros;
 
     /** Reads the archive for a caller. What follows may throw a {@link Refusal}. */
     interface Stored {
         <T> void read(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then);
     }
 
-    OrderLists(Host host, CommittedLedger committed, StreamFollowers followers, Stored archive, LongSupplier keptSinceMicros) {
+    OrderLists(
+            Host host,
+            CommittedLedger committed,
+            StreamFollowers followers,
+            Stored archive,
+            LongSupplier keptSinceMicros) {
         this.host = host;
         this.committed = committed;
         this.followers = followers;
         this.archive = archive;
-this.keptSinceMicros = keptSinceMicros;
+        this.keptSinceMicros = keptSinceMicros;
     }
 
     void get(Caller caller, Call.Get call) {
         OrderSearch search = new OrderSearch(committed.ids(), call.owner(), call.order());
-        Consumer<Optional<Order>> answer = stored -> caller.tell(
-                new Notice.One(caller.id(), search.result(committed.find(search), stored, committed.history(), keptSinceMicros.getAsLong()), false));
+        Consumer<Optional<Order>> answer = stored -> caller.tell(new Notice.One(
+                caller.id(),
+                search.result(committed.find(search), stored, committed.history(), keptSinceMicros.getAsLong()),
+                false));
         if (committed.find(search) != null) {
             answer.accept(Optional.empty());
         } else {

@@ -28,10 +28,10 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
     }
 
     /**
- * Another trader's order is as unknown as one that does not exist.
- *
- * @param keptSinceMicros an order that was lost before then would have been removed by now
- */
+     * Another trader's order is as unknown as one that does not exist.
+     *
+     * @param keptSinceMicros an order that was lost before then would have been removed by now
+     */
     public Order result(@Nullable Order inMemory, Optional<Order> stored, History history, long keptSinceMicros) {
         Order order = inMemory == null ? stored.orElse(null) : inMemory;
         String lostId = order == null ? lostId(history) : null;
@@ -54,7 +54,8 @@ public record OrderSearch(OrderIds ids, String owner, OrderRef ref) {
 
     /** Over FIX a key may be another kind of name, so its search must be able to go on. */
     private Refusal doubt() {
-        String why = "no such order is known now, but the cluster may have lost it, and it may have traded: ask an operator to reconcile";
+        String why =
+                "no such order is known now, but the cluster may have lost it, and it may have traded: ask an operator to reconcile";
         if (ref instanceof OrderRef.ByKey) {
             return new Refusal(Refusal.Kind.MAY_BE_LOST, why);
         }

@@ -43,7 +43,9 @@ public final class ReplicaReads {
             Loop loop,
             Executor sliced,
             CommittedLedger committed,
-            Archive archive, long retentionMillis, Function<String, BookCopy> books) {
+            Archive archive,
+            long retentionMillis,
+            Function<String, BookCopy> books) {
         this.host = host;
         this.sliced = sliced;
         this.committed = committed;
@@ -55,7 +57,8 @@ public final class ReplicaReads {
                 committed::evictedThrough,
                 committed::history,
                 loop::schedule);
-        lists = new OrderLists(host, committed, followers, this::readArchive, () -> loop.wallMicros() - retentionMillis * 1_000);
+        lists = new OrderLists(
+                host, committed, followers, this::readArchive, () -> loop.wallMicros() - retentionMillis * 1_000);
     }
 
     /** The call is a {@link Call.Read}. */

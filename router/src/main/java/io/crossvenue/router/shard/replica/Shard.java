@@ -121,7 +121,13 @@ public final class Shard implements StateMachine {
         reach.start(replication.peers(), ids.shard());
         Executor sliced = new SlicedTasks(loop);
         reads = new ReplicaReads(
-                context.host(), loop, sliced, new CommittedLedger(() -> ledger), archive, context.settings().archive().retentionMillis(), this::copyBooks);
+                context.host(),
+                loop,
+                sliced,
+                new CommittedLedger(() -> ledger),
+                archive,
+                context.settings().archive().retentionMillis(),
+                this::copyBooks);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         absence = new Absence(context, loop, ids.shard(), new Standing());

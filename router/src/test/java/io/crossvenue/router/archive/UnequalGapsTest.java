@@ -1,0 +1,61 @@
+package io.crossvenue.router.archive;
+
+import static io.crossvenue.router.archive.Finished.range;
+import static io.crossvenue.router.archive.Finished.version;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Order;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every archive ends at order 5. The replicas' snapshots have evicted the first 10, 15 and 20, and their logs have the rest. */
+class UnequalGapsTest {
+    private final Archives cluster = new Archives(1, 3);
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "1, 1", "2, 1", "0, 20", "1, 20", "2, 20"})
+    void onlyWhatNoLogHasIsLostWhoeverIsToldAndHoweverOften(int vouched, int times) {
+        restore(30);
+
+        for (int time = 0; time < times; time++) {
+            cluster.nodes.get(vouched).run(Archive::acceptLoss);
+            cluster.world.runFor(Duration.ofMillis(200));
+        }
+        cluster.runFor(5);
+
+        List<Order> kept =
+                Stream.concat(range(1, 5).stream(), range(11, 30).stream()).toList();
+        for (Archives.Node node : cluster.nodes) {
+            assertThat(node.<List<Order>>read(orders -> orders.after(0, 100))).isEqualTo(kept);
+            assertThat(node.archive.lostThrough()).isEqualTo(version(10));
+        }
+    }
+
+    @Test
+    void whatTheOldestSnapshotsLogDoesNotBringCanBeGivenUpToo() {
+        restore(12);
+        Archives.Node newest = cluster.nodes.get(2);
+
+        for (int vouch = 0; vouch < 2; vouch++) {
+            assertThat(newest.archive.gap(version(20)).isLoss()).isTrue();
+            newest.run(Archive::acceptLoss);
+            cluster.runFor(15);
+        }
+
+        assertThat(newest.archive.storedThrough()).isEqualTo(version(30));
+    }
+
+    private void restore(int firstLogEndsAt) {
+        cluster.nodes.forEach(node -> node.add(range(1, 5)));
+        cluster.runFor(1);
+        cluster.nodes.forEach(Archives.Node::restart);
+        cluster.nodes.get(0).replayed(10, range(11, firstLogEndsAt));
+        cluster.nodes.get(1).replayed(15, range(16, 30));
+        cluster.nodes.get(2).replayed(20, range(21, 30));
+        cluster.runFor(2);
+    }
+}
