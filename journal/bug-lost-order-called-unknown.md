@@ -15,7 +15,7 @@ So for `retentionDays` after a declared loss, the shard's leader saves the tombs
 A refused replacement's ClOrdID had a gap of its own: `OrderFinder` took "its order is lost" for "no such name".
 `LostHistoryTest.noClOrdIdIsCalledUnknownAfterALossSinceItMayBeALostReplacements` and `RefusedNameTest.aLostOrderIsNotCalledUnknownByTheNameOfItsRefusedReplacement` show them.
 
-**What stays.** Over HTTP, an order that no list names is still a 404.
+**What stays.** Over HTTP, an order that no list names is still a 404, unless [a list is missing](bug-unknown-while-a-venue-is-waived.md).
 
 **Tests.** `LostHistoryTest.aReadOrCancelOfAForgottenOrderSaysThatItIsLost` and `RequestOrderTest.aRequestAboutALostOrderIsNotToldThatThereIsNone`.
 `MixedBackupTest.aDiskFromBeforeARestoreBringsNoOrderBack` and the simulator's restore held the old answer, and now take the new one.

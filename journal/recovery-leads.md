@@ -17,5 +17,6 @@ Model-run testers read these in the code, or saw them once.
 | A retired router's certificate still makes it a peer | True, and left. No certificate is tied to a router's number, so refusing the retired number would stop nobody who holds its key. That needs revocation, which is a new feature. The manual says how to replace the authority. |
 | MicroRaft's exceptions are only logged | [Mended](bug-microraft-swallows-failures.md). |
 | Flipped bytes in a large archive | They are never served or copied. They went unseen, which is [mended](bug-unseen-damage-in-an-archive.md). |
+| After an accepted gap, the routers keep different orders | [Mended](bug-archives-differ-after-a-gap.md), but for a replica that is very slow. |
 | A crash during `init` | [Mended](bug-crash-during-init.md). |
 | After lost archives, a submit that was due before the vouch gets 504 for good | [Mended](bug-504-for-good-after-lost-archives.md). |
