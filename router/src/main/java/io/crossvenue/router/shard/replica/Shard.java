@@ -3,7 +3,6 @@ package io.crossvenue.router.shard.replica;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Command;
@@ -44,7 +43,6 @@ import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.ReplicaReads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -58,8 +56,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Shard implements StateMachine {
     private static final Logger LOG = LoggerFactory.getLogger(Shard.class);
-    private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
-    private static final long HAND_OVER_AFTER_NS = 500 * Time.MILLIS;
 
     private final RouterContext context;
     private final Loop loop;
@@ -76,20 +72,11 @@ public final class Shard implements StateMachine {
     private final Replica replica;
     private final StateCheck check;
     private final Absence absence;
+    private final TermStart termStart;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
     private @Nullable LeaderService service;
-    /** The term that this replica will lead in next. Null from its election until it stops leading. */
-    private @Nullable LeaderTerm standby;
-
-    /** The standby, or the term that it has become. */
-    private LeaderTerm latest;
-
     private long lastEntryMicros;
-    /** It has been elected in a new cluster, and started on an empty folder. */
-    private boolean lacksFirstDesk;
-    /** Gives up a term that has not begun to serve. */
-    private Runnable abandonStart = () -> {};
 
     /** Call it on the loop. */
     @SuppressWarnings("NullAway") // The replica is joined last, and calls back only later.
@@ -138,7 +125,13 @@ public final class Shard implements StateMachine {
                         CallEnvelope.service(ids.shard()),
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
-        standBy();
+        termStart = new TermStart(
+                context,
+                loop,
+                ids.shard(),
+                replica,
+                () -> new LeaderTerm(context, loop, replica, ledger, market, absence),
+                this::serve);
         replication.peers().serve(DeskNews.service(ids.shard()), loop, deskSource::accept);
     }
 
@@ -172,9 +165,7 @@ public final class Shard implements StateMachine {
         if (applied.rulesChanged()) {
             followDesk();
         }
-        if (standby != null) {
-            applied.changed().forEach(standby.leader::follow);
-        }
+        termStart.follow(applied.changed());
         LeaderService leading = service;
         if (leading != null) {
             Invariant.check(term == leading.term.number(), "a leader applied an entry of another term");
@@ -205,7 +196,7 @@ public final class Shard implements StateMachine {
         ledger = snapshot.length == 0
                 ? new Ledger(ids, effects)
                 : new Ledger(ids, Codec.decode(snapshot, LedgerState.class), effects);
-        standBy();
+        termStart.standBy();
         check.restored(ledger);
         archive.restored(ledger.evictedThrough());
         ledger.orders().packed().forEach(archive::add);
@@ -234,7 +225,7 @@ public final class Shard implements StateMachine {
         }
         return archive.isStalled()
                 ? "the disk of its finished orders, which has not answered for seconds"
-                : unableToLead();
+                : termStart.waitingFor();
     }
 
     @Override
@@ -254,49 +245,10 @@ public final class Shard implements StateMachine {
     public void startLeading(long number) {
         feeds.leading(true);
         archive.addedThrough(Long.MAX_VALUE); // Only what is committed is stored, and a leader has applied all of that.
-        lacksFirstDesk = ids.shard() == 0
-                && ledger.desk().revision() == 0
-                && context.settings().firstDesk().get() == null;
-        beginOnceAble(number, loop.nowNs());
+        termStart.elected(number, ledger);
     }
 
-    /** The replicas that elected this one are in reach, so their clocks are a moment away, unless it cannot dial them. */
-    private void beginOnceAble(long number, long electedNs) {
-        if (!unableToLead().isEmpty()) {
-            if (loop.nowNs() - electedNs >= HAND_OVER_AFTER_NS) {
-                replica.passOn();
-            }
-            abandonStart = loop.schedule(CLOCK_POLL_NS, () -> beginOnceAble(number, electedNs))::cancel;
-            return;
-        }
-        LOG.info(
-                "Shard {}: leading in term {}, with {} open orders",
-                ids.shard(),
-                number,
-                ledger.orders().openCount());
-        LeaderTerm term = Objects.requireNonNull(standby);
-        standby = null;
-        term.begin(number);
-        abandonStart = term::end;
-        serveOnceInherited(term);
-    }
-
-    private String unableToLead() {
-        if (!context.clock().ofShard(ids.shard()).known()) {
-            return "the clocks of most of the shard's routers, which it must be able to dial";
-        }
-        return lacksFirstDesk ? "a leader whose data folder has the first-desk file that init made" : "";
-    }
-
-    private void serveOnceInherited(LeaderTerm term) {
-        if (term.leader.inheriting()) {
-            term.after(0, () -> {
-                term.leader.inheritMore();
-                serveOnceInherited(term);
-            });
-            return;
-        }
-        abandonStart = () -> {};
+    private void serve(LeaderTerm term) {
         LeaderService leading = new LeaderService(context, term, ledger, market, archive);
         service = leading;
         leading.history.reopening().onChange(fronts::announce);
@@ -323,9 +275,7 @@ public final class Shard implements StateMachine {
     @Override
     public void stopLeading() {
         feeds.leading(false);
-        lacksFirstDesk = false;
-        abandonStart.run();
-        abandonStart = () -> {};
+        termStart.abandon();
         if (service != null) {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();
@@ -333,17 +283,7 @@ public final class Shard implements StateMachine {
             absence.dropTasks();
             fronts.termEnded();
         }
-        if (standby == null) {
-            standBy();
-        }
-    }
-
-    private void standBy() {
-        if (standby != null) {
-            standby.end();
-        }
-        standby = new LeaderTerm(context, loop, replica, ledger, market, absence);
-        latest = standby;
+        termStart.standByIfSpent();
     }
 
     private BookCopy copyBooks(String contract) {
@@ -352,7 +292,8 @@ public final class Shard implements StateMachine {
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has yet to hear most of the shard's clocks");
         }
         long now = clock.micros();
-        return new BookCopy(market.books(contract), latest.leader.ownSizes(contract, now), ledger.desk(), now);
+        return new BookCopy(
+                market.books(contract), termStart.latest().leader.ownSizes(contract, now), ledger.desk(), now);
     }
 
     /**
