@@ -293,50 +293,11 @@ public final class Ledger {
             return route(draft(route.order(), atMicros), route.intent());
         } else if (command instanceof Command.Submit submit) {
             return submit(submit, atMicros);
-        } else if (command instanceof Command.StopOrder stop) {
-            OrderDraft draft = draft(stop.order(), atMicros);
-            boolean named = Interventions.nameCancel(draft, stop.cancelId());
-            return (Interventions.stop(draft, stop.why(), stop.by()) || named) && save(draft);
-        } else if (command instanceof Command.MarkUnanswered mark) {
-            OrderDraft draft = draft(mark.order(), atMicros);
-            draft.unanswered = mark.unanswered();
-            return !draft.old.isFinal() && draft.unanswered != draft.old.unanswered() && save(draft);
-        } else if (command instanceof Command.MarkHeld mark) {
-            OrderDraft draft = draft(mark.order(), atMicros);
-            return Interventions.hold(draft, mark.why()) && save(draft);
-        } else if (command instanceof Command.Spare spare) {
-            OrderDraft draft = draft(spare.order(), atMicros);
-            return Interventions.spare(draft, spare.note(), rules) && save(draft);
-        } else if (command instanceof Command.Annotate annotate) {
-            OrderDraft draft = draft(annotate.order(), atMicros);
-            return Interventions.annotate(draft, annotate.note()) && save(draft);
         } else if (command instanceof Command.Alert alert) {
             alert(new Note(atMicros, alert.by(), alert.text()));
             return true;
         } else if (command instanceof Command.Amend amend) {
             return amend(draft(amend.order(), atMicros), amend);
-        } else if (command instanceof Command.ReduceChild reduce) {
-            OrderDraft draft = draft(reduce.order(), atMicros);
-            return Reductions.ask(draft, reduce.childId(), reduce.size()) && save(draft);
-        } else if (command instanceof Command.ChildReduced reduced) {
-            OrderDraft draft = draft(reduced.order(), atMicros);
-            return Reductions.confirm(draft, reduced.childId(), reduced.size()) && save(draft);
-        } else if (command instanceof Command.Trim trim) {
-            OrderDraft draft = draft(trim.order(), atMicros);
-            return Trimming.trim(draft, trim, rules) && save(draft);
-        } else if (command instanceof Command.SpendAmendId spend) {
-            OrderDraft draft = draft(spend.order(), atMicros);
-            return Trimming.spend(draft, spend.amendId()) && save(draft);
-        } else if (command instanceof Command.Reinstate back) {
-            Order order = Trimming.reinstated(draft(back.order(), atMicros).old, back.venue(), back.childId());
-            return !order.isFinal() && save(new OrderDraft(order, atMicros, version + 1));
-        } else if (command instanceof Command.EnactAmendment enact) {
-            OrderDraft draft = draft(enact.order(), atMicros);
-            return Interventions.enact(desk(), draft) && save(draft);
-        } else if (command instanceof Command.Settle settle) {
-            OrderDraft draft = draft(settle.order(), atMicros);
-            alert(Interventions.settleByHand(draft, settle));
-            return save(draft);
         } else if (command instanceof Command.SettleByHand byHand) {
             return late.settleByHand(byHand, atMicros);
         } else if (command instanceof Command.Correct correct) {
@@ -349,10 +310,6 @@ public final class Ledger {
             return late.follow(forget.childId(), null);
         } else if (command instanceof Command.CorrectionsRead read) {
             return late.read(read.venue(), read.cursor());
-        } else if (command instanceof Command.Resume resume) {
-            OrderDraft draft = draft(resume.order(), atMicros);
-            Interventions.resume(desk(), draft, resume.by(), rules);
-            return save(draft);
         } else if (command instanceof Command.RememberMarkets seen) {
             remember(seen.markets());
             return true;
@@ -393,11 +350,12 @@ public final class Ledger {
             return skipTo(skip.count());
         } else if (command instanceof Command.Contradicted word) {
             return quarantine(word.venue(), word.childId(), word.how(), atMicros);
+        } else if (command instanceof Command.Evict evict) {
+            orders.evict(evict.through());
+            evictedThrough = Math.max(evictedThrough, evict.through());
+            return true;
         }
-        long through = ((Command.Evict) command).through();
-        orders.evict(through);
-        evictedThrough = Math.max(evictedThrough, through);
-        return true;
+        return OrderEdits.apply(this, command, atMicros);
     }
 
     private void remember(List<LastMarket> seen) {
