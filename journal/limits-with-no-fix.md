@@ -13,4 +13,5 @@ Each argument gives two situations in which the routers see the same and should 
 Other limits have arguments of their own:
 
 - [The repeat of a forgotten order that no venue names](bug-forgotten-order-trades-again.md)
+- [A pull just after an upgrade from 0.1.0](bug-pull-after-an-upgrade-from-0.1.0.md)
 - [Cancels after a power cut, with a shard still down](desk-leads.md)

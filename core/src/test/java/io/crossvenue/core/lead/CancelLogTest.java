@@ -4,6 +4,7 @@ import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A cancel commits before it leaves, so one that only the venue knows of shows that the log has lost history. */
 class CancelLogTest {
@@ -200,6 +203,20 @@ class CancelLogTest {
 
         assertThat(shard.order(order).children()).hasSize(2);
         assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A venue reports a pull's cancel just as it does the unlogged move of 0.1.0",
+            withExceptions = MultipleFailuresError.class)
+    void aPullJustAfterTheUpgradeIsNotTakenForSuchAMove() {
+        long order = shard.restOnA();
+        shard.leader.propose(new Command.BeginChecks(1));
+        confirmCancel();
+        shard.waitMillis(2_000);
+
+        assertSoftly(
+                promise -> promise.assertThat(shard.order(order).children()).hasSize(1));
     }
 
     @Test
