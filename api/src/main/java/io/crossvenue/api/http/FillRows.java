@@ -8,9 +8,10 @@ import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.TradeList;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -41,27 +42,33 @@ public final class FillRows {
                 append(rows, order, fill, "fill", "");
             }
         }
-        for (int place = 0; place < order.corrections().size(); place++) {
-            Correction correction = order.corrections().get(place);
+        // By fill: what stands of it so far, if anything.
+        Map<List<String>, List<Fill>> standing = new HashMap<>();
+        if (!order.corrections().isEmpty()) {
+            order.fills().forEach(fill -> standing.put(idOf(fill), List.of(fill)));
+        }
+        for (Correction correction : order.corrections()) {
+            List<Fill> before = standing.getOrDefault(idOf(correction.trade()), List.of());
+            standing.put(idOf(correction.trade()), Correction.net(before, List.of(correction)));
             if (wanted.test(correction.trade())) {
-                for (Fill figures : figures(order, place)) {
+                for (Fill figures : figures(correction, before)) {
                     append(rows, order, figures, Words.of(correction.kind()), correction.id());
                 }
             }
         }
     }
 
-    private static List<Fill> figures(Order order, int place) {
-        Correction correction = order.corrections().get(place);
+    private static List<String> idOf(Fill fill) {
+        return List.of(fill.childId(), fill.execId());
+    }
+
+    private static List<Fill> figures(Correction correction, List<Fill> before) {
         Fill trade = correction.trade();
         return switch (correction.kind()) {
             case LATE_FILL -> List.of(trade);
             case BUST -> List.of(trade.with(trade.price(), -trade.size(), -trade.feeMicros()));
             case PRICE -> {
-                Fill old = Objects.requireNonNull(TradeList.find(
-                        Correction.net(order.fills(), order.corrections().subList(0, place)),
-                        trade.childId(),
-                        trade.execId()));
+                Fill old = before.get(0);
                 yield List.of(trade.with(old.price(), -old.size(), -old.feeMicros()), trade);
             }
         };

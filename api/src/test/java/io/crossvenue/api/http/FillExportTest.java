@@ -7,6 +7,7 @@ import static io.crossvenue.api.http.ScriptedFront.page;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Correction;
@@ -21,6 +22,7 @@ import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.net.Socket;
 import java.util.Iterator;
 import java.util.List;
@@ -86,6 +88,43 @@ class FillExportTest {
                         "bust e1 -1 0.50 0.01",
                         "price e2 -1 0.50 0.01",
                         "price e2 1 0.49 -0.01");
+    }
+
+    @Test
+    void aNewPriceCostsNoMoreOnAnOrderWithVeryManyFills() throws IOException {
+        Order open = order(1, "a", 3_000);
+        Correction[] prices = open.fills().stream()
+                .limit(300)
+                .map(fill -> correction(Correction.Kind.PRICE, "c" + fill.execId(), fill, 4_900, 11))
+                .toArray(Correction[]::new);
+
+        assertThat(bytesToExport(ended(open, prices))).isLessThan(3 * bytesToExport(ended(open)));
+    }
+
+    @Test
+    void aSecondNewPriceTakesBackTheFirstEvenIfThatIsNotExported() throws IOException {
+        Order open = order(1, "a", 1);
+        Fill fill = open.fills().get(0);
+        Order repriced = ended(
+                open,
+                correction(Correction.Kind.PRICE, "c1", fill, 4_900, 11),
+                correction(Correction.Kind.PRICE, "c2", fill, 4_800, 12));
+        StringBuilder rows = new StringBuilder();
+
+        FillRows.append(rows, repriced, trade -> trade.version() == 12);
+
+        assertThat(rows.toString().lines())
+                .satisfiesExactly(
+                        old -> assertThat(old).contains(",0.49,-1,"),
+                        now -> assertThat(now).contains(",0.48,1,"));
+    }
+
+    /** A busy machine does not change what is allocated. */
+    private static long bytesToExport(Order order) throws IOException {
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+        FillRows.append(new StringBuilder(), order, trade -> true);
+        return threads.getCurrentThreadAllocatedBytes() - before;
     }
 
     @Test
