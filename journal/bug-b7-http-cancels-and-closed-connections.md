@@ -11,3 +11,5 @@
 **Cost.** What a client sent beyond its budget of unread bytes, a thirty-second of the heap, is still dropped when it hangs up. So is whatever it sent behind an export that it half-closes and never reads.
 
 **Test.** `PipeliningTest`.
+
+**A lead** said that a batch of cancels can get 429 or 503 for want of room. That had the same cause, and `PipeliningTest.aBatchsCancelsNeedNoRoom` shows that it no longer does.

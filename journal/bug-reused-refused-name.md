@@ -27,4 +27,4 @@ Each of these looks exactly like a right cancel of the old order, and of the two
 **Also mended.** `OrderFinder` had three chains of fallbacks, and now has one list of steps. One of the three called a refused name unknown without keeping out the held order that it stood for.
 A cancel that was refused as a session's 10,001st request left no name, and one that found no leader left none for a later session.
 
-**Tests.** In `RefusedNameTest`: `anotherEnginesRequestForAHeldOrderThatWasGivenARefusedNameSparesTheOldOrder` and the five after it.
+**Tests.** In `RefusedNameTest`: `anotherEnginesRequestForAHeldOrderThatWasGivenARefusedNameSparesTheOldOrder` and those after it.

@@ -36,3 +36,5 @@ None of the losers was built. They fell to counter-examples.
 
 On three real routers with TLS, 1,500 amendments sent back to back over all of them were all taken. An amendment in a paused router got 409 when the later one came 200 ms after it, and 503 at 0 and 30 ms.
 A last word that was sent to the paused router was taken. In one run of `failover.yaml` with everything on four crowded cores, every promise held, and 76 answers among 40,589 orders said "held up".
+
+`QuoterThroughFailoverTest` amends back to back over all three routers through `failover.yaml`, with clocks 100 ms apart, and fails at any final refusal. With `-Dpeak` it runs under the scenario's full load.

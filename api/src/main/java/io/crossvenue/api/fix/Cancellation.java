@@ -60,9 +60,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
             lookUp();
         } else {
-            context.answers().rejectChange(message, context.reportedOrders().get(target), refusal);
-            keepName(refusal);
-            done.run();
+            tell(context.reportedOrders().get(target), refusal);
         }
     }
 
@@ -70,24 +68,26 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
         reporter().afterReports(request.sessionContext().reportedOrders().get(target), task);
     }
 
-    /** A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. */
+    /**
+     * A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. A passing
+     * one is not noted at all, since it says nothing of what the name meant.
+     */
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
-        request.refuse(
-                reported,
-                refusal,
-                () -> {
-                    keepName(refusal);
-                    done.run();
-                },
-                null);
+        if (ClusterRequests.passing(refusal)) {
+            tell(reported, refusal);
+        } else {
+            request.refuse(reported, refusal, done, null);
+        }
     }
 
-    /** The refusal sends the engine to another router, so it is told even if its name cannot be saved. */
-    private void keepName(Refusal refusal) {
+    /** A passing refusal sends the engine to another router, so it does not wait for its name to be saved. */
+    private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
+        SessionContext context = request.sessionContext();
+        context.answers().rejectChange(message, reported, refusal);
         if (ClusterRequests.passing(refusal)) {
-            SessionContext context = request.sessionContext();
-            context.saveRefusedName(context.ownKey(message), subject.root(), Runnable::run, () -> {});
+            context.keepRefusedName(context.ownKey(message), subject.root());
         }
+        done.run();
     }
 
     private Reporter reporter() {

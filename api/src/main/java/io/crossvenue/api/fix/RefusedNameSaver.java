@@ -1,26 +1,48 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Saves one API thread's {@link RefusedNames}, one call at a time, so that a flood of refusals shares a few log entries. */
 final class RefusedNameSaver {
     private static final int BATCH_MAX = 500;
     private static final int BATCHES_MAX = 20;
+    private static final long RETRY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Front front;
+    private final Loop loop;
     private final Deque<Batch> waiting = new ArrayDeque<>();
     private boolean saving;
+    private int retrying;
 
     private record Batch(List<RefusedNames.Name> names, CompletableFuture<Boolean> saved) {}
 
-    RefusedNameSaver(Front front) {
+    RefusedNameSaver(Front front, Loop loop) {
         this.front = front;
+        this.loop = loop;
+    }
+
+    /** Tries until the name is saved, unless too many others are being tried. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void keep(RefusedNames.Name name, Runnable saved) {
+        save(name).thenAccept(done -> {
+            if (done) {
+                saved.run();
+            } else if (retrying < BATCH_MAX * BATCHES_MAX / 2) {
+                retrying++;
+                loop.schedule(RETRY_NS, () -> {
+                    retrying--;
+                    keep(name, saved);
+                });
+            }
+        });
     }
 
     /** Tells whether the name was saved. */

@@ -23,7 +23,7 @@ final class Room implements CutOff.Listener {
     Room(Host host, ApiThread apiThread) {
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
-        refusedNames = new RefusedNameSaver(apiThread.front());
+        refusedNames = new RefusedNameSaver(apiThread.front(), apiThread.loop());
         leftCancels = new LeftCancels(host, apiThread.loop());
     }
 

@@ -52,14 +52,25 @@ record SessionContext(
      */
     @SuppressWarnings("FutureReturnValueIgnored")
     void saveRefusedName(OrderKey name, OrderRef order, Consumer<Runnable> saved, Runnable unsaved) {
-        Runnable told = () -> calls.tasks().session().allRead().thenAccept(read -> {
-            if (read) {
-                refusedNames.save(new RefusedNames.Name(name, order, checkpoints.senderCompId()));
-            }
-        });
         refusedNames
                 .save(new RefusedNames.Name(name, order))
-                .thenAccept(done -> calls.tasks().run(done ? () -> saved.accept(told) : unsaved));
+                .thenAccept(done ->
+                        calls.tasks().run(done ? () -> saved.accept(() -> noteIfRead(name, order)) : unsaved));
+    }
+
+    /** The same for a refusal that has been sent already. The name is saved as soon as it can be, even after the session's end. */
+    void keepRefusedName(OrderKey name, OrderRef order) {
+        refusedNames.keep(
+                new RefusedNames.Name(name, order), () -> calls.tasks().run(() -> noteIfRead(name, order)));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void noteIfRead(OrderKey name, OrderRef order) {
+        calls.tasks().session().allRead().thenAccept(read -> {
+            if (read) {
+                refusedNames.keep(new RefusedNames.Name(name, order, checkpoints.senderCompId()), () -> {});
+            }
+        });
     }
 
     /** Tells all that is new in this state of an order, and then runs the answer about it. */

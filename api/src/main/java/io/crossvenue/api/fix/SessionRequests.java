@@ -52,15 +52,11 @@ final class SessionRequests {
         cancels.forEach(cancel -> leftCancels.carryOut(sessionContext.finder(), cancel, callsEnded));
     }
 
-    /**
-     * A change is refused unread. A cancel right behind it is still taken, and may name it. One of the tasks runs, once
-     * it is known whether a later session may do so too. See {@link SessionContext#saveRefusedName}.
-     */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    void passOver(OrderKey own, OrderTarget target, Consumer<Runnable> saved, Runnable unsaved) {
+    /** A change is refused unread. A cancel right behind it is still taken, and may name it. Gives the order that it was for. */
+    CompletableFuture<OrderRef> passOver(OrderKey own, OrderTarget target) {
         CompletableFuture<Subject> about = trace(target);
         names.give(own, about).run();
-        about.thenAccept(subject -> sessionContext.saveRefusedName(own, subject.root(), saved, unsaved));
+        return about.thenApply(Subject::root);
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */

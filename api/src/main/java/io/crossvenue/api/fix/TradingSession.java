@@ -11,12 +11,16 @@ import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. */
@@ -45,6 +49,7 @@ final class TradingSession implements Front.StreamListener {
     private boolean readingPaused;
     private boolean live;
     private int openingOrders;
+    private long firstDropped = Long.MAX_VALUE;
 
     /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
     TradingSession(
@@ -146,9 +151,9 @@ final class TradingSession implements Front.StreamListener {
         if (replayed && !readingPaused) {
             pauseInputWhileBusy();
         }
-        int room = request instanceof ApplicationRequest.Cancel ? REQUESTS_AND_CANCELS_MAX : REQUESTS_MAX;
+
         try {
-            if (replayed || requests.unfinished() < room) {
+            if (replayed || hasRoomFor(request)) {
                 requests.start(request);
             } else {
                 refuseAsTooMany(request);
@@ -162,11 +167,36 @@ final class TradingSession implements Front.StreamListener {
     void rejected(Inbound change) {
         try {
             OrderTarget target = OrderTarget.read(change, Tag.ORIG_CL_ORD_ID);
-            requests.passOver(
-                    sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target, Runnable::run, () -> {});
+            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target);
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
         }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void keepName(OrderKey own, OrderTarget target) {
+        requests.passOver(own, target).thenAccept(order -> sessionContext.keepRefusedName(own, order));
+    }
+
+    /** Requests for shard 0 pile up while it is away, since not even their refusals can be saved. They leave room for the others. */
+    private boolean hasRoomFor(ApplicationRequest request) {
+        int unfinished = requests.unfinished();
+        if (unfinished < REQUESTS_MAX) {
+            return true;
+        } else if (request instanceof ApplicationRequest.Cancel) {
+            return unfinished < REQUESTS_AND_CANCELS_MAX;
+        }
+        OrderTarget target = request instanceof ApplicationRequest.NewOrder order
+                ? order.target()
+                : request instanceof ApplicationRequest.Replace replace ? replace.target() : null;
+        return unfinished < 2 * REQUESTS_MAX
+                && target != null
+                && sessionContext.front().shardOf(target.symbol()) != 0
+                && lacksShard0();
+    }
+
+    private boolean lacksShard0() {
+        return sessionContext.front().shardsOutOfReach().contains(0);
     }
 
     private void pauseInputWhileBusy() {
@@ -181,34 +211,65 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     private void refuseAsTooMany(ApplicationRequest request) {
         Origin origin = request.origin();
         String why = requests.unfinished() + " requests of this session await an answer";
         Checkpoints checkpoints = sessionContext.checkpoints();
         Runnable tell = () ->
                 sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
-        Runnable leave = () -> tasks.session().end(why + "; connect to another router");
-        // An impossible OrigClOrdID throws here, and must leave the checkpoint free to move on.
-        CompletableFuture<Runnable> due = new CompletableFuture<>();
-        if (request instanceof ApplicationRequest.Replace replace) {
-            requests.passOver(sessionContext.ownKey(replace), replace.target(), due::complete, leave);
-        } else {
-            if (request instanceof ApplicationRequest.Cancel cancel) {
-                requests.passOver(sessionContext.ownKey(cancel), cancel.target(), Runnable::run, () -> {});
-            }
-            due.complete(() -> {});
-        }
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
+        if (request instanceof ApplicationRequest.Cancel cancel) {
+            keepName(sessionContext.ownKey(cancel), cancel.target());
+            tell.run(); // Its replay can do no harm, so nothing need be saved first.
+            return;
+        }
+        // An impossible OrigClOrdID throws here, and must leave the checkpoint free to move on.
+        BiConsumer<Consumer<Runnable>, Runnable> saveName = nameSaving(request);
         Runnable answered = checkpoints.began(origin.sequence());
-        due.thenAccept(told -> checkpoints.refuse(
-                origin.sequence(),
-                () -> {
-                    tell.run();
-                    told.run();
-                    answered.run();
-                },
-                leave));
+        Runnable unsaved = () -> leaveToAReplay(origin.sequence(), answered, why);
+        saveName.accept(
+                told -> checkpoints.refuse(
+                        origin.sequence(),
+                        () -> {
+                            tell.run();
+                            told.run();
+                            answered.run();
+                        },
+                        unsaved),
+                unsaved);
+    }
+
+    /** Takes the two tasks of {@link SessionContext#saveRefusedName}. Only a replacement has a name to save. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private BiConsumer<Consumer<Runnable>, Runnable> nameSaving(ApplicationRequest request) {
+        if (request instanceof ApplicationRequest.Replace replace) {
+            OrderKey own = sessionContext.ownKey(replace);
+            CompletableFuture<OrderRef> about = requests.passOver(own, replace.target());
+            return (saved, unsaved) ->
+                    about.thenAccept(order -> sessionContext.saveRefusedName(own, order, saved, unsaved));
+        }
+        return (saved, unsaved) -> saved.accept(() -> {});
+    }
+
+    /** A request can be neither kept nor refused, so the session must end. The checkpoint stays behind the first such one. */
+    private void leaveToAReplay(long sequence, Runnable answered, String why) {
+        boolean first = firstDropped == Long.MAX_VALUE;
+        if (sequence > firstDropped) {
+            answered.run();
+        }
+        firstDropped = Math.min(firstDropped, sequence);
+        if (first) {
+            endOnceAnotherCanOpen(why + "; connect to another router");
+        }
+    }
+
+    /** Without shard 0 this session is its engine's only way to cancel. */
+    private void endOnceAnotherCanOpen(String why) {
+        if (lacksShard0()) {
+            tasks.later(ClusterRequests.RETRY_NS, () -> endOnceAnotherCanOpen(why));
+        } else {
+            tasks.session().end(why);
+        }
     }
 
     private void refuse(ApplicationRequest request, Refusal refusal) {

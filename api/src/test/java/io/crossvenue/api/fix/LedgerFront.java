@@ -76,6 +76,9 @@ final class LedgerFront implements Front {
     boolean othersReachShard0;
     List<Integer> outOfReach = List.of();
     boolean down;
+    /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
+    String secondShard = "";
+
     boolean tombstonesFull;
     boolean historyLost;
     /** An order that is answered for as lost. */
@@ -300,13 +303,20 @@ final class LedgerFront implements Front {
 
     @Override
     public int shardOf(String contract) {
-        return 0;
+        return contract.equals(secondShard) ? 1 : 0;
+    }
+
+    private void requireLeader(OrderKey key) {
+        if (!secondShard.isEmpty() && shardOf(key.contract()) == 0) {
+            throw new Refusal(Refusal.Kind.UNAVAILABLE, "no leader");
+        }
     }
 
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.putIfAbsent(key.clientOrderId(), terms);
         return change(() -> {
+            requireLeader(key);
             apply(new Command.AdvanceClock(loop.wallMicros()));
             boolean changed = apply(untagged(key, terms));
             Order order = ledger.orders().byKey(key);
@@ -346,6 +356,7 @@ final class LedgerFront implements Front {
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef ref, Amendment amendment, Timing timing) {
         return change(() -> {
             Order order = find(viewer, ref);
+            requireLeader(order.key());
             if (amendmentsTooFast) {
                 throw new Refusal(Refusal.Kind.TOO_FAST, "too fast");
             }

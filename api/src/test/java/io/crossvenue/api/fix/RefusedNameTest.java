@@ -324,6 +324,25 @@ class RefusedNameTest extends OneOrderFixture {
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"G, true", "G, false", "F, true", "F, false"})
+    void aRejectedRequestsNameIsSavedOnceShard0IsBack(String type, boolean sessionLasts) {
+        enterAndReplace();
+        cluster.sessionsDown = true;
+        alice.send(type, replace("b", "41=g0", 500) + "|1=");
+        assertThat(alice.heard(35)).containsExactly("35=3");
+        if (!sessionLasts) {
+            alice.hangUp();
+        }
+        bench.pass(5);
+        cluster.sessionsDown = false;
+        bench.pass(2);
+
+        bench.logOn("alice").send("F", "11=x|41=b|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
     private RawTrader secondEngine() {
         RawTrader other = bench.connect("alice-2");
         other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");

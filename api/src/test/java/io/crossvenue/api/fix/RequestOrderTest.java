@@ -460,6 +460,52 @@ class RequestOrderTest extends OneOrderFixture {
         assertThat(size()).isEqualTo(50);
     }
 
+    @Test
+    void aReplayedCancelTakesEffectIfItsFirstCopyWasToldToComeAgain() {
+        alice = bench.connect("alice");
+        alice.send("A", "98=0|108=30|554=alice-key");
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        bench.pass(5);
+        alice.answersTestRequests = false;
+        bench.failNext(1, Refusal.Kind.NOT_FOUND, false);
+        bench.failNext(1, UNAVAILABLE, false);
+        String sent = alice.time(0);
+        long number = alice.nextOut;
+        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
+        assertThat(alice.heard(35, 380)).endsWith("35=j 380=4");
+
+        reconnect();
+        replay(number, "F", sent, "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"D", "G"})
+    void aSessionThatFillsUpWhileShard0IsDownGoesOnOnTheOthersUntilItCanBeReplaced(String type) {
+        alice = bench.connect("alice");
+        alice.send("A", "98=0|108=30|554=alice-key");
+        enterAndReplace();
+        alice.send("D", "11=snow|" + BUY_100.replace("RAIN", "SNOW"));
+        cluster.secondShard = "SNOW";
+        cluster.outOfReach = List.of(0);
+        cluster.sessionsDown = true;
+        for (int n = 0; n < TradingSession.REQUESTS_MAX + 10; n++) {
+            alice.queue(type, replace("n" + n, "41=a", 50));
+        }
+        bench.pass(2);
+        assertThat(alice.heard(35)).doesNotContain("35=5", "35=j", "35=9");
+
+        alice.send("G", replace("less", "41=snow", 10).replace("RAIN", "SNOW"));
+        alice.send("F", "11=x|41=less|55=SNOW|54=1");
+        assertThat(alice.heard(11, 150)).containsExactly("11=less 150=5", "11=x 150=4");
+
+        cluster.outOfReach = List.of();
+        bench.pass(2);
+        assertThat(alice.heard(35)).endsWith("35=5");
+    }
+
     /** With its numbers going on, and without closing the old connection. */
     private void reconnect() {
         alice.stopReading(true);
