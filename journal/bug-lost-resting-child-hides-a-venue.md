@@ -12,10 +12,11 @@ The first fix still asked for the time of a cancel, so it left out orders with `
 
 The second still needed an empty level, so another firm's order at that very price hid the venue again. The venue's own "not found" now serves as well, if it holds as of a second after the child left.
 From then on none of the level's size counts as the child's, until it is acknowledged. Its price stays reserved.
+A third tester showed that the desk's own second order at that price did the same. A level that shows only the desk's other children now counts as empty.
 
 **Cost.** If the child arrives just then, the venue cancels one of the two.
 
 **What has no fix.** On a venue with no rule against self-trades, the size stays hidden until an operator has settled the child. The child can arrive just ahead of any taker, whatever the book and the venue said before,
 and the two would then trade with each other.
 
-**Tests.** The four of a lost child in `OwnOrdersTest`.
+**Tests.** The five of a lost child in `OwnOrdersTest`.

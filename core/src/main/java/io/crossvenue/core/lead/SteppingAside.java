@@ -5,6 +5,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.market.Turn;
@@ -361,8 +362,15 @@ final class SteppingAside {
         Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
         return unanswered != null
                 && unanswered.state() == ChildState.PENDING
-                && (gateway.absent(child.id()) || book.side(child.side()).sizeAt(child.price()) == 0)
+                && (gateway.absent(child.id()) || showsOnlyColleagues(book, child))
                 && gateway.preventsSelfTrades();
+    }
+
+    /** Whether the child's level shows no more than the desk's other children there, and what has just left it. */
+    private boolean showsOnlyColleagues(Book book, Own child) {
+        OwnBook ours = liquidity.own(book);
+        long shown = book.side(child.side()).sizeAt(child.price());
+        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child)) == 0;
     }
 
     /** How long it should take to have so many cancels confirmed. */

@@ -138,6 +138,25 @@ class OwnOrdersTest {
         assertThat(pricesTakenBeside(1_000, 5_000)).containsExactly(5_400);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 5_000})
+    void aLostChildHidesNothingWhenItsTraderSendsTheOrderAgain(int statusLagMillis) {
+        long lost = loseASellOf(1, Guarantees.ALL, statusLagMillis);
+        shard.cancel(lost);
+        shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        shard.a.reports(WORKING, 0);
+        VenueOrder again = shard.a.child();
+
+        assertThat(pricesTakenBeside(1, 5_000)).isEmpty();
+        shard.waitMillis(2);
+        tell(shard.a, again, CANCELLED, "");
+        shard.waitMillis(5);
+
+        assertThat(shard.a.orders)
+                .extracting(VenueOrder::side, VenueOrder::price)
+                .contains(tuple(BUY, 5_500));
+    }
+
     @Test
     void aLostChildThatArrivesIsTheDesksOwnAgain() {
         loseASellOf(1_000, Guarantees.ALL, 0);
