@@ -8,8 +8,9 @@
 An operator's settlement could overflow in the same way, and gets 400 at the same bound.
 A fill that is dated outside 1970 to 9999 stands without its date, so it goes by when the router heard of it. One that is already stored with an early date is in any export that has no `from`.
 
-A second tester found that the venue then went on getting orders, each of which traded and paused, with no alert. An impossible answer to a query about an open child now quarantines it. A single bad report does not.
-`AdapterFaultsTest.aVenueIsQuarantinedIfEvenItsAnswerHasImpossibleFigures` shows both.
+A second tester found that the venue then went on getting orders, each of which traded and paused, with no alert. An impossible answer to a query about an open child now quarantines it. So does an impossible entry in its list of corrections, which was dropped without a word. A single bad report does not.
+That tester also found that a correction kept its impossible date, and was in no export with a `from`. It now loses it as a fill does. One that is already stored keeps it.
+`AdapterFaultsTest.aVenueIsQuarantinedIfEvenItsAnswerHasImpossibleFigures` and the test after it show the quarantine.
 
 All of this is checked before the log, so old logs replay as they did.
 

@@ -2,6 +2,7 @@ package io.crossvenue.adapter;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
@@ -52,7 +53,7 @@ public final class ReportCheck {
                 && fill.feePossible();
     }
 
-    /** No export's span would hold a fill with an impossible date. Undated, it goes by when the router heard of it. */
+    /** No export's span would hold a fill or a correction with an impossible date. Undated, it goes by when the router heard of it. */
     private static VenueReport.Found withPossibleDates(VenueReport.Found report) {
         if (report.executions().stream().allMatch(ReportCheck::datePossible)) {
             return report;
@@ -60,11 +61,16 @@ public final class ReportCheck {
         return report.with(
                 report.filled(),
                 report.executions().stream()
-                        .map(fill -> datePossible(fill) ? fill : fill.undated())
+                        .map(fill -> fill.withDates(micros -> possible(micros) ? micros : 0))
                         .toList());
     }
 
     private static boolean datePossible(Execution fill) {
-        return fill.venueAtMicros() >= 0 && fill.venueAtMicros() < DATES_END_MICROS;
+        Restatement word = fill.restatement();
+        return possible(fill.venueAtMicros()) && (word == null || possible(word.venueAtMicros()));
+    }
+
+    private static boolean possible(long dateMicros) {
+        return dateMicros >= 0 && dateMicros < DATES_END_MICROS;
     }
 }

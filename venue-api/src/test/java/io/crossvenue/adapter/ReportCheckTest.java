@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,8 +36,24 @@ class ReportCheckTest {
         assertThat(ReportCheck.vetted(List.of(filled(7, venueAtMicros)))).containsExactly(filled(7, 0));
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -1, 253_402_300_800_000_000L, Long.MAX_VALUE})
+    void soDoesACorrectionAndItsFillKeepsItsOwn(long venueAtMicros) {
+        for (boolean bust : new boolean[] {false, true}) {
+            VenueReport.Found report = filled(7, 5, new Restatement("c", bust, venueAtMicros));
+            VenueReport.Found undated = filled(7, 5, new Restatement("c", bust, 0));
+
+            assertThat(ReportCheck.vetted(report)).isEqualTo(undated);
+            assertThat(ReportCheck.vetted(List.of(report))).containsExactly(undated);
+        }
+    }
+
     private static VenueReport.Found filled(long feeMicros, long venueAtMicros) {
-        Execution fill = new Execution("x", 5_000, SIZE, feeMicros, venueAtMicros, LiquidityFlag.TAKER, null);
+        return filled(feeMicros, venueAtMicros, null);
+    }
+
+    private static VenueReport.Found filled(long feeMicros, long venueAtMicros, Restatement restatement) {
+        Execution fill = new Execution("x", 5_000, SIZE, feeMicros, venueAtMicros, LiquidityFlag.TAKER, restatement);
         return new VenueReport.Found(
                 "c1", 9, 0, 9, ChildState.FILLED, SIZE, List.of(fill), VenueReport.Trouble.NONE, "");
     }

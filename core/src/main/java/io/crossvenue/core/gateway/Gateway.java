@@ -421,6 +421,11 @@ public final class Gateway {
         }
     }
 
+    /** The correction cannot be booked, and the list will not give it again. */
+    public void listedImpossibly(String childId) {
+        listener.untrustworthy(venue.name(), childId, "listed a correction with an impossible size, price or fee");
+    }
+
     /** The page is asked for again in any case. */
     public void pageRefused(Trouble trouble) {
         replies.trouble(trouble, true);

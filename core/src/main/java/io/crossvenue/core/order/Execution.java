@@ -2,6 +2,7 @@ package io.crossvenue.core.order;
 
 import io.crossvenue.core.StorableText;
 import java.util.Objects;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +48,12 @@ public record Execution(
         return new Execution(execId, price, size, feeMicros, venueAtMicros, liquidity, null);
     }
 
-    public Execution undated() {
-        return new Execution(execId, price, size, feeMicros, 0, liquidity, restatement);
+    /** With each of its dates, the fill's and the correction's, passed through the function. */
+    public Execution withDates(LongUnaryOperator date) {
+        Restatement word = restatement == null
+                ? null
+                : new Restatement(restatement.id(), restatement.bust(), date.applyAsLong(restatement.venueAtMicros()));
+        return new Execution(execId, price, size, feeMicros, date.applyAsLong(venueAtMicros), liquidity, word);
     }
 
     public Execution withPrice(int other) {

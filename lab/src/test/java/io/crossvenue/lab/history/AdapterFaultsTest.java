@@ -7,8 +7,11 @@ import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -67,5 +70,19 @@ class AdapterFaultsTest {
         assertThat(routers.trade("second", 100).children())
                 .extracting(Child::venue)
                 .containsExactly(answersToo ? "birch" : "alder");
+    }
+
+    @Test
+    void soIsOneThatListsAnImpossibleCorrection() {
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 0.2));
+        routers.trade("first", 100);
+        adapters.get(routers.leader().id).reportsAs =
+                report -> report instanceof VenueReport.Found found ? found.with(-1, found.executions()) : report;
+
+        routers.runFor(20_000);
+
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.text().contains("impossible"))
+                .hasSize(1);
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.lab.policy.ForwardingAdapter;
@@ -63,6 +64,14 @@ final class FaultyAdapter extends ForwardingAdapter {
                                     .map(VenueReport.class::cast)
                                     .map(reportsAs)
                                     .toList());
+                case "correctionPage" -> {
+                    CorrectionPage page = (CorrectionPage) given[0];
+                    List<VenueReport.Found> reports = page.reports().stream()
+                            .map(reportsAs.andThen(VenueReport.Found.class::cast))
+                            .toList();
+                    listener.correctionPage(
+                            new CorrectionPage(page.requestId(), page.atMicros(), reports, page.cursor()));
+                }
                 default -> call(method, listener, given);
             }
             return null;

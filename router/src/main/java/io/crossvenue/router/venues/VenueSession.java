@@ -115,6 +115,9 @@ public final class VenueSession {
         @Override
         public void correctionPage(CorrectionPage page) {
             if (live()) {
+                page.reports().stream()
+                        .filter(report -> ReportCheck.vetted(report) instanceof VenueReport.Unclear)
+                        .forEach(report -> gateway.listedImpossibly(report.childId()));
                 gateway.received(new CorrectionPage(
                         page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor()));
             }
