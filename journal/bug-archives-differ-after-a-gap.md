@@ -9,6 +9,7 @@ For 10 s after a loss no further one can be accepted, which gives it time to sto
 A replica that is slower than that, or is still loading its log, can keep orders that the others lack. So a leader also names those of its own orders that lie in another replica's gap.
 
 Making such a replica drop them was not built. It would give up data on the word of a peer, whose disk may be from another history.
+In one run of the tester's script after the fix, all three routers exported the same 1,060 orders, and no repeat traded.
 
 **Cost.** A second gap waits 10 s for its vouch. In the slow case, reads and exports still differ between routers, though no repeat trades.
 
