@@ -49,7 +49,7 @@ final class OrderScheduler {
 
     /**
      * Whether a venue that should soon take children again has size for the order, however many others wait for it, or
-     * another order holds size that it may yet give up.
+     * another order holds size that it may yet give up, or a feed that had size has just broken.
      */
     boolean hasSizeToAwait(Order order, OrderWork work) {
         Predicate<Book> awaited = book -> liquidity.expected(book) && mayTake(order, work, book);
@@ -59,7 +59,8 @@ final class OrderScheduler {
         return !liquidity
                         .offers(order.key().contract(), order.terms(), order.free(), awaited, null)
                         .isEmpty()
-                || liquidity.books(order).stream().anyMatch(held);
+                || liquidity.books(order).stream().anyMatch(held)
+                || !liquidity.staleOffers(order, order.free(), Long.MAX_VALUE).isEmpty();
     }
 
     private boolean mayTake(Order order, OrderWork work, Book book) {

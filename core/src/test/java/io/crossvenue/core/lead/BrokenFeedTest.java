@@ -4,9 +4,11 @@ import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Listing;
@@ -15,6 +17,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -89,6 +92,28 @@ class BrokenFeedTest {
         shard.waitMillis(5);
 
         assertThat(shard.b.orders).extracting(VenueOrder::price).containsExactly(5_100);
+    }
+
+    @Test
+    void aCrowdGoesOnWaitingForTheFeedIfTheOtherVenueRejectsItsChildren() {
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.ORDERED, 100, 50, 0, Fees.FREE))));
+        shard.a.asks(8_000, 100_000);
+        shard.b.asks(5_000, 100_000);
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+        List<Long> orders = new ArrayList<>();
+
+        for (int waited = 0, told = 0; waited < 1_500; waited += 2) {
+            while (orders.size() < 200 && shard.a.orders.isEmpty()) {
+                orders.add(shard.submit(terms(Side.BUY, 10, 9_000, TimeInForce.IOC)));
+            }
+            for (; told < shard.a.orders.size(); told++) {
+                shard.a.tells(shard.a.orders.get(told).childId(), ChildState.REJECTED);
+            }
+            shard.waitMillis(2);
+        }
+
+        assertThat(orders).allMatch(order -> shard.order(order).stop() == null);
     }
 
     @Test
