@@ -17,8 +17,8 @@ Routers whose placement the answer passes over stop every shard but shard 0, who
 **Cost.** Retired routers that went on by mistake now stop the real cluster when they meet it, until an operator stops them. So does one disk of the side that was given up, if it had gone on.
 While stopped, cancels get 503, and only a pull reaches the venues. A placement grows by up to 2 KB.
 
-**What stays.** Until the sides meet they are two clusters, and added routers lead for a moment before they find out.
-Added routers that have decided no placement since a restore still yield to it if its file lists them, and rename their replicas. An operator has then vouched without them.
+**What stays.** Until the sides meet they are two clusters. A tester found [three holes](bug-two-histories-meet-too-late.md) in this fix.
+Routers that have decided no placement since a restore still yield to it if its placement lists them, and rename their replicas. An operator has then vouched without them.
 
 **Tests.** `MoveTest.historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, `soDoTheyIfTheAddedRoutersWereOnlyStopped`, `addedRoutersWithoutShard0StopWhenTheyHearOfARestore`, `oneAddedRouterThatMissedARestoreStopsNothing` and `LineageTest`.
 The first replaces a test which held that the added routers go on beside the restored ones.

@@ -1,5 +1,6 @@
 package io.crossvenue.replication;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -24,6 +25,12 @@ public record Lineage(List<Long> versions) {
         return new Lineage(Stream.concat(versions.stream(), Stream.of(version))
                 .skip(Math.max(0, versions.size() + 1 - VERSIONS_MAX))
                 .toList());
+    }
+
+    /** Whether the two share no version, and one of them may have forgotten where they parted. */
+    boolean isOutOfSightOf(Lineage other) {
+        return Math.max(versions.size(), other.versions.size()) == VERSIONS_MAX
+                && Collections.disjoint(versions, other.versions);
     }
 
     /** Whether the other has gone on past a version of this one, and does not list it. */

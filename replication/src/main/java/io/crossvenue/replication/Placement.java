@@ -31,12 +31,30 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
 
     /** Whether the two differ by a move, and the other's history has gone on without some version of this one. */
     public boolean isPassedOverBy(Placement other) {
-        return !epochs().equals(other.epochs()) && lineage.isPassedOverBy(other.lineage);
+        // No router ever leaves the list, which shows this even once the lineage has forgotten it.
+        boolean unlists = other.version() > version() && other.routers.size() < routers.size();
+        return !epochs().equals(other.epochs()) && (unlists || lineage.isPassedOverBy(other.lineage));
     }
 
     /** Whether both have gone on since a restore parted them. One that ended before the other began was only given up. */
     public boolean rivals(Placement other) {
-        return isPassedOverBy(other) && other.isPassedOverBy(this);
+        return lineage.isOutOfSightOf(other.lineage)
+                ? isPassedOverBy(other) || other.isPassedOverBy(this)
+                : isPassedOverBy(other) && other.isPassedOverBy(this);
+    }
+
+    /**
+     * Whether the router must keep this placement, though the other is later. A restore asks nobody about routers that
+     * it does not list, and a shard with its majority on those may have gone on.
+     */
+    public boolean outlives(Placement other, int router) {
+        return isPassedOverBy(other)
+                && shards.stream().map(ShardPlacement::routers).anyMatch(replicas -> {
+                    List<Integer> unlisted = replicas.stream()
+                            .filter(each -> each >= other.routers.size())
+                            .toList();
+                    return unlisted.contains(router) && unlisted.size() > replicas.size() / 2;
+                });
     }
 
     private List<Long> epochs() {

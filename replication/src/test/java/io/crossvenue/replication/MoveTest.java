@@ -394,6 +394,62 @@ class MoveTest {
                 .allMatch(status -> status.waitingFor().endsWith(NextStep.CHOOSE_A_HISTORY));
     }
 
+    /** A leader of theirs would trade orders that have been cancelled since the restore. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void addedRoutersThatStartBesideARestoredClusterNeverLead(boolean powerCut) {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> stop(grown, router, powerCut));
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        commitAmong(grown, FOUNDERS);
+
+        ADDED.forEach(grown::start);
+
+        assertThat(grown.world.runUntil(
+                        () -> ADDED.stream().map(grown::ledger).anyMatch(ledger -> ledger != null && ledger.leads()),
+                        Duration.ofSeconds(10)))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneRestoredRouterWithTodaysFileTakesNothingFromTheAddedOnes(boolean restarted) {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> grown.host(router).kill());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        commitAmong(grown, FOUNDERS);
+        FOUNDERS.forEach(router -> grown.host(router).kill());
+        ADDED.forEach(grown::start);
+        long entries = commitAmong(grown, ADDED);
+        if (restarted) {
+            ADDED.forEach(router -> grown.host(router).kill());
+        }
+
+        grown.listAllMachinesAt(0);
+        grown.startOnItsOwnHistory(0);
+        if (restarted) {
+            ADDED.forEach(grown::start);
+        }
+        grown.warm().host(0).kill();
+
+        assertThat(commitAmong(grown.warm().warm(), ADDED)).isGreaterThanOrEqualTo(entries + 10);
+    }
+
+    @Test
+    void aRestoredClusterThatHasForgottenItsFirstVersionsKeepsItsShard() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        long entries = commitAmong(grown, FOUNDERS);
+        IntStream.range(0, Lineage.VERSIONS_MAX).forEach(time -> change(grown, 0, now -> now));
+
+        ADDED.forEach(grown::start);
+        grown.warm();
+        ADDED.forEach(router -> grown.machine(router).powerOff());
+
+        assertThat(commitAmong(grown.warm().warm(), FOUNDERS)).isGreaterThanOrEqualTo(entries + 10);
+    }
+
     @Test
     void oneAddedRouterThatMissedARestoreStopsNothing() {
         Cluster grown = grownAwayFromRestoredRouters();

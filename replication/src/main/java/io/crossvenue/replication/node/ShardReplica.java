@@ -193,10 +193,12 @@ final class ShardReplica implements Replica, AutoCloseable {
             machine.restore(new byte[0]);
             return;
         }
-        Optional<String> choice = rivals.waitingFor(group.shard());
-        if (choice.isPresent()) {
-            waitingFor = choice.get();
-            group.loop().schedule(group.timeoutNs(), ifCurrent(this::load));
+        Optional<String> obstacle = port.isAskingEarlierRouters()
+                ? Optional.of("word of whether the earlier routers were restored")
+                : rivals.waitingFor(group.shard());
+        if (obstacle.isPresent()) {
+            waitingFor = obstacle.get();
+            group.loop().schedule(group.beatNs(), ifCurrent(this::load));
             return;
         }
         waitingFor = "its log to be read";

@@ -40,6 +40,7 @@ public final class PeerPort implements Peers {
     private Consumer<Link> onPresenceOpened = link -> {};
     private BiConsumer<Integer, byte[]> onPresenceFrame = (router, frame) -> {};
     private BiConsumer<Integer, byte[]> onNoticeAnswered = (router, frame) -> {};
+    private volatile boolean isAskingEarlierRouters;
 
     /** @param onNews told, on any thread, what to store: an identity that peers have told, or news of a replacement */
     public PeerPort(Host host, Loop portLoop, Network network, Membership membership, Consumer<Identity> onNews) {
@@ -47,6 +48,7 @@ public final class PeerPort implements Peers {
         this.network = network;
         this.membership = membership;
         this.portLoop = portLoop;
+        this.isAskingEarlierRouters = membership.self() >= membership.founders();
         this.placement = new CurrentPlacement(membership.firstPlacement());
         this.directory = new Directory(host, portLoop, membership, placement, onNews);
     }
@@ -61,8 +63,11 @@ public final class PeerPort implements Peers {
         HandshakeAcceptor acceptor = new HandshakeAcceptor(host, portLoop, directory, services);
         network.listen(portLoop, directory.addressOf(membership.self()), acceptor::accept);
         portLoop.execute(() -> keepLinked(this::present, PRESENCE, portLoop, router -> new Presence(0)));
-        portLoop.execute(new PlacementNotices(
-                host, portLoop, network, membership, directory, placement, onPresenceOpened, onNoticeAnswered)::start);
+        if (isAskingEarlierRouters) {
+            PlacementNotices notices = new PlacementNotices(
+                    host, portLoop, network, membership, directory, placement, onPresenceOpened, onNoticeAnswered);
+            portLoop.execute(() -> notices.start(() -> isAskingEarlierRouters = false));
+        }
     }
 
     /** A router that is in the configuration may have been added since this one last heard. */
@@ -81,6 +86,11 @@ public final class PeerPort implements Peers {
         onNoticeAnswered = noticeAnswered;
         onPresenceOpened = opened;
         onPresenceFrame = received;
+    }
+
+    /** Whether this added router has yet to find out if the earlier ones were restored. Any thread may call it. */
+    public boolean isAskingEarlierRouters() {
+        return isAskingEarlierRouters;
     }
 
     /** The router has said which placement it has. */

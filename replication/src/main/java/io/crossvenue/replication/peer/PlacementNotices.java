@@ -5,7 +5,9 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
+import java.util.HashSet;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -24,6 +26,8 @@ public final class PlacementNotices {
     /** How long a router that may have been restored listens for one. */
     public static final long AWAITED_NS = 5 * EVERY_NS;
 
+    private static final long FIRST_ANSWER_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final Host host;
     private final Loop loop;
     private final Network network;
@@ -32,6 +36,8 @@ public final class PlacementNotices {
     private final CurrentPlacement placement;
     private final Consumer<Link> tell;
     private final BiConsumer<Integer, byte[]> onAnswer;
+    private final Set<Integer> unanswered = new HashSet<>();
+    private Runnable onAsked = () -> {};
 
     /** @param tell sends the placement */
     PlacementNotices(
@@ -53,21 +59,29 @@ public final class PlacementNotices {
         this.onAnswer = onAnswer;
     }
 
-    /** Call it on the loop. An attempt that hangs, at a machine that is still off, does not hold up the next. */
-    void start() {
-        int self = membership.self();
-        if (self < membership.founders()) {
-            return;
+    /** Call it on an added router's loop. The task runs once the first notices have been answered, or have failed. */
+    void start(Runnable whenAsked) {
+        onAsked = whenAsked;
+        loop.schedule(FIRST_ANSWER_NS, whenAsked);
+        send();
+        if (unanswered.isEmpty()) {
+            whenAsked.run();
         }
+    }
+
+    /** An attempt that hangs, at a machine that is still off, does not hold up the next. */
+    private void send() {
+        int self = membership.self();
         Placement now = placement.get();
         for (int router = 0; router < self && self < now.routers().size(); router++) {
             if (!directory.hasDialledIn(router)) {
                 FramedLink link = new FramedLink(host, loop, directory, FramedLink.PIECE_BYTES, new Sender(router));
                 link.dials(router);
+                unanswered.add(router);
                 network.connect(loop, directory.addressOf(router), link);
             }
         }
-        loop.schedule(EVERY_NS, this::start);
+        loop.schedule(EVERY_NS, this::send);
     }
 
     private final class Sender implements Link.Handler {
@@ -99,7 +113,11 @@ public final class PlacementNotices {
         }
 
         @Override
-        public void closed() {}
+        public void closed() {
+            if (unanswered.remove(router) && unanswered.isEmpty()) {
+                onAsked.run();
+            }
+        }
     }
 
     /** The end that is dialled. */

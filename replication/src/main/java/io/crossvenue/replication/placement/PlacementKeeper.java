@@ -67,7 +67,10 @@ public final class PlacementKeeper {
         this.store = store;
         clock = loop::wallMicros;
         rivals = new Rivals(loop, this::newest, port::hears, onRivals);
-        port.onPresence(this::greet, this::received, this::compare);
+        port.onPresence(
+                this::greet,
+                this::received,
+                (router, frame) -> compare(router, checked(PlacementFormat.next(ByteBuffer.wrap(frame)))));
     }
 
     public Rivals rivals() {
@@ -85,7 +88,12 @@ public final class PlacementKeeper {
     /** Starts shard 0's replica on a state machine that keeps the placement too. */
     public <T extends Replica> T join(Loop shardLoop, StateMachine machine, Function<StateMachine, T> start) {
         PlacementLog log = new PlacementLog(
-                machine, () -> clock.getAsLong(), this::current, decided -> loop.execute(() -> hear(decided)));
+                machine,
+                shardLoop,
+                rivals::any,
+                () -> clock.getAsLong(),
+                this::current,
+                decided -> loop.execute(() -> hear(decided)));
         T replica = start.apply(log);
         log.runOn(replica);
         proposer = revision -> shardLoop.execute(() -> log.propose(revision));
@@ -159,21 +167,20 @@ public final class PlacementKeeper {
             return;
         }
         Placement theirs = checked(revision);
-        boolean isRival = theirs.rivals(newest());
+        boolean isRival = theirs.rivals(newest()) || newest().outlives(theirs, self);
         if (revision.base() == theirs.version()) {
             if (!isRival) {
                 port.toldPlacement(router, revision.base());
                 hear(theirs);
             }
-            rivals.told(router, theirs);
+            compare(router, theirs);
         } else if (!isRival) {
             proposer.accept(revision);
         }
     }
 
     /** If a restore has passed over this history, a leader shows that it goes on too. */
-    private void compare(int router, byte[] frame) {
-        Placement theirs = checked(PlacementFormat.next(ByteBuffer.wrap(frame)));
+    private void compare(int router, Placement theirs) {
         rivals.told(router, theirs);
         if (newest().isPassedOverBy(theirs) && !theirs.rivals(newest())) {
             proposer.accept(Revision.of(current(), nextVersion()));

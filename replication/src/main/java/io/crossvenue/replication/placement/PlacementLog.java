@@ -1,5 +1,6 @@
 package io.crossvenue.replication.placement;
 
+import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -8,6 +9,8 @@ import io.crossvenue.replication.log.Generations;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,18 +21,30 @@ import org.jspecify.annotations.Nullable;
  * made from one version, only the first to commit counts.
  */
 public final class PlacementLog implements StateMachine {
+    private static final long HELD_BACK_NS = TimeUnit.SECONDS.toNanos(2);
+
     private final StateMachine machine;
+    private final Loop loop;
+    private final BooleanSupplier passedOver;
     private final LongSupplier wallMicros;
     private final Supplier<Placement> stored;
     private final Consumer<Placement> onDecided;
     private @Nullable Replica replica;
     private @Nullable Placement decided;
     private long leadingTerm;
+    private boolean heldBack;
     private long proposedBase = -1;
 
     PlacementLog(
-            StateMachine machine, LongSupplier wallMicros, Supplier<Placement> stored, Consumer<Placement> onDecided) {
+            StateMachine machine,
+            Loop loop,
+            BooleanSupplier passedOver,
+            LongSupplier wallMicros,
+            Supplier<Placement> stored,
+            Consumer<Placement> onDecided) {
         this.machine = machine;
+        this.loop = loop;
+        this.passedOver = passedOver;
         this.wallMicros = wallMicros;
         this.stored = stored;
         this.onDecided = onDecided;
@@ -54,8 +69,9 @@ public final class PlacementLog implements StateMachine {
     private void renewAfterARestore() {
         Placement onDisk = stored.get();
         Placement now = decided != null && decided.version() > onDisk.version() ? decided : onDisk;
-        if (Objects.requireNonNull(replica).lossWarnings().stream()
-                .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
+        if (heldBack
+                || Objects.requireNonNull(replica).lossWarnings().stream()
+                        .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
             propose(PlacementFormat.Revision.of(now, now.nextVersion(wallMicros.getAsLong())));
         }
     }
@@ -111,14 +127,22 @@ public final class PlacementLog implements StateMachine {
     public void startLeading(long term) {
         leadingTerm = term;
         proposedBase = -1;
+        heldBack = passedOver.getAsBoolean();
         renewAfterARestore();
-        machine.startLeading(term);
+        if (heldBack) {
+            // It leads only to decide the placement that stops both histories, and must not trade meanwhile.
+            loop.schedule(HELD_BACK_NS, () -> Objects.requireNonNull(replica).stepDown(term));
+        } else {
+            machine.startLeading(term);
+        }
     }
 
     @Override
     public void stopLeading() {
         leadingTerm = 0;
-        machine.stopLeading();
+        if (!heldBack) {
+            machine.stopLeading();
+        }
     }
 
     @Override

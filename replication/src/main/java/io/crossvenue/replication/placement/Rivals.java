@@ -54,6 +54,11 @@ public final class Rivals {
                         NextStep.CHOOSE_A_HISTORY));
     }
 
+    /** Any thread may call it. */
+    boolean any() {
+        return !found.all.isEmpty();
+    }
+
     void told(int router, Placement placement) {
         told.put(router, new Told(placement, loop.nowNs()));
         check();
@@ -64,7 +69,8 @@ public final class Rivals {
         told.replaceAll((router, last) -> linked.test(router) ? new Told(last.placement, loop.nowNs()) : last);
         told.values().removeIf(last -> loop.nowNs() - last.atNs > SILENCE_MAX_NS);
         Found before = found;
-        found = new Found(thatTold(own.get()::isPassedOverBy), thatTold(own.get()::rivals));
+        Placement now = own.get();
+        found = new Found(thatTold(theirs -> now.isPassedOverBy(theirs) || now.rivals(theirs)), thatTold(now::rivals));
         timer.cancel();
         if (!found.all.isEmpty()) {
             timer = loop.schedule(CHECK_EVERY_NS, this::check);

@@ -9,6 +9,7 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.StateMachine;
 import io.crossvenue.replication.placement.MoveReport.Stage;
+import io.crossvenue.virtual.World;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IntSummaryStatistics;
@@ -218,7 +219,13 @@ class PlacementTest {
             @Override
             public void stopLeading() {}
         };
-        return new PlacementLog(machine, () -> 0, () -> first(3, 1), placement -> decided.add(placement.version()));
+        return new PlacementLog(
+                machine,
+                new World(1).machine("n0").start().newLoop("shard"),
+                () -> false,
+                () -> 0,
+                () -> first(3, 1),
+                placement -> decided.add(placement.version()));
     }
 
     private static Placement first(int routers, int shards) {
