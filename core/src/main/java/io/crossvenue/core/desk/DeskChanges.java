@@ -134,7 +134,9 @@ public final class DeskChanges {
             return cut(put.contracts(), SLICE_ROWS, DeskChange.PutContracts::new);
         } else if (part instanceof DeskChange.PutTraders put) {
             return cut(put.traders(), SLICE_ROWS, DeskChange.PutTraders::new);
-        } else if (part instanceof DeskChange.PutRevokedKeys put) {
+        } else if (part instanceof DeskChange.PutRevokedKeys put
+                && !put.keyHashes().isEmpty()) {
+            // An empty list is kept, since a desk with none is an earlier release's.
             return cut(put.keyHashes(), SLICE_ROWS, DeskChange.PutRevokedKeys::new);
         } else if (part instanceof DeskChange.PutHistory put) {
             return cut(put.lines(), 1, DeskChange.PutHistory::new);

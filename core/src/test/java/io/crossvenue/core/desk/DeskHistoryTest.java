@@ -63,6 +63,16 @@ class DeskHistoryTest {
     }
 
     @Test
+    void noCopyOfADeskThatNeverRevokedAKeyPassesForAnEarlierReleases() {
+        Desk desk = Desks.after(Desks.after(Desks.FIRST, largeUpload("key-")), largeUpload("key-"));
+
+        assertThat(desk.revokedKeys()).isEmpty();
+        for (DeskChange whole : List.of(desk.whole(), DeskChanges.join(DeskChanges.slices(desk.whole())))) {
+            assertThat(Desk.of(whole).mayHaveRevoked("other")).isFalse();
+        }
+    }
+
+    @Test
     void soIsOneWhoseOldestLinesWereDropped() {
         Desk desk = Desks.after(
                 Desks.after(Desks.FIRST, new DeskChange.AddKey("ann", "old")), new DeskChange.RevokeKey("ann", "old"));
