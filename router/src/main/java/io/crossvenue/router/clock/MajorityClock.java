@@ -15,7 +15,7 @@ public final class MajorityClock {
     private static final long JITTER_MICROS = 50_000;
 
     /** Clocks this close agree, so this is as far as one slow clock can hold the time back. */
-    private static final long AGREEMENT_MICROS = 100_000;
+    static final long AGREEMENT_MICROS = 100_000;
 
     static final long UNKNOWN = Long.MIN_VALUE;
 

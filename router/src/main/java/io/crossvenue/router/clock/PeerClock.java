@@ -34,9 +34,10 @@ final class PeerClock {
         }
     }
 
-    /** The presumed offset unless the readings rule it out, so that a slow link does not pass for a slow clock. */
+    /** The nearest to the presumed offset that the readings allow, so that a slow link does not pass for a slow clock. */
     long offsetMicros(long presumedMicros) {
         long least = Collections.max(offsetsMicros);
-        return presumedMicros <= greatestOffsetMicros ? Math.max(least, presumedMicros) : least;
+        boolean ruledOut = presumedMicros > greatestOffsetMicros + MajorityClock.AGREEMENT_MICROS;
+        return ruledOut ? least : Math.max(least, Math.min(presumedMicros, greatestOffsetMicros));
     }
 }

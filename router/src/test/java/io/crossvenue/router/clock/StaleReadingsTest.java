@@ -40,12 +40,27 @@ class StaleReadingsTest {
         }
     }
 
-    /** The question and the answer are each held up for as long. */
-    private long lagOnHearing(long behindMicros, long heldMicros) {
+    @Test
+    void aSmallCorrectionMovesTheTimeNoFurtherWhileOnlyAnswersAreSlow() {
+        lagOnHearing(0, 0);
+
+        for (int i = 0; i < 5; i++) {
+            assertThat(lagOnHearing(2_000, 0, 200_000)).isLessThanOrEqualTo(2_000);
+        }
+    }
+
+    private long lagOnHearing(long behindMicros, long eachWayMicros) {
+        return lagOnHearing(behindMicros, eachWayMicros, eachWayMicros);
+    }
+
+    private long lagOnHearing(long behindMicros, long questionMicros, long answerMicros) {
         world.runFor(Duration.ofMillis(200));
         long nowNs = loop.nowNs();
         long own = loop.wallMicros() - nowNs / 1_000;
-        others.heard(loop.wallMicros() - behindMicros - heldMicros, nowNs - 2_000 * heldMicros, nowNs);
+        others.heard(
+                loop.wallMicros() - behindMicros - answerMicros,
+                nowNs - 1_000 * (questionMicros + answerMicros),
+                nowNs);
         long theirs = others.offsetMicros(clock.presumedOffsetMicros(own));
         clock.agree(List.of(own, theirs, theirs), 3, MajorityClock.UNKNOWN);
         return own - clock.offsetMicros();
