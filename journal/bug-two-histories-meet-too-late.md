@@ -11,7 +11,8 @@
 **Cost.** An added router's replicas start up to 2 s later while an earlier router's machine is off, a retired one's too.
 Such an unlisted router with a disk from before a restore now waits for an operator to move its folder aside.
 
-**What stays,** by reading only. Added routers that were frozen or cut off, and so did not start afresh, can trade until their next notice is answered.
-If they decide 256 placements while apart from the restored ones, those pass for routers that were only away, and yield.
+**What stays.** By reading only: added routers that were frozen or cut off, and so did not start afresh, can trade until their next notice is answered.
+If they decide 256 placements while apart from the restored ones, those pass for routers that were only away, and yield: `MoveTest.soDoesOneBesideAddedRoutersThatHaveForgottenTheirs` is expected to fail.
+A version that changes nothing could replace the last in the list, or the first after a restore could be kept for good. Neither was tried.
 
 **Tests.** `MoveTest.addedRoutersThatStartBesideARestoredClusterNeverLead`, `oneRestoredRouterWithTodaysFileTakesNothingFromTheAddedOnes` and `aRestoredClusterThatHasForgottenItsFirstVersionsKeepsItsShard`.

@@ -451,6 +451,26 @@ class MoveTest {
     }
 
     @Test
+    @ExpectedToFail(value = "It passes for routers that were only away", withExceptions = MultipleFailuresError.class)
+    void soDoesOneBesideAddedRoutersThatHaveForgottenTheirs() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> grown.host(router).kill());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        commitAmong(grown, FOUNDERS);
+        FOUNDERS.forEach(router -> grown.host(router).kill());
+        ADDED.forEach(grown::start);
+        commitAmong(grown, ADDED);
+        IntStream.range(0, Lineage.VERSIONS_MAX).forEach(time -> change(grown, 3, now -> now));
+
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        assertSoftly(promise -> promise.assertThat(
+                        grown.run(0).replication.peers().placement().get().replicasOf(0))
+                .isEqualTo(FOUNDERS));
+    }
+
+    @Test
     void oneAddedRouterThatMissedARestoreStopsNothing() {
         Cluster grown = grownAwayFromRestoredRouters();
         ADDED.forEach(router -> grown.machine(router).powerOff());
