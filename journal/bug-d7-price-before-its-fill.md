@@ -21,3 +21,7 @@ The first version of that judged by today's limit, and two of 100 simulator seed
 
 **Reconciled.** Six random fault runs of the promise check, with corrections and lost reports, ended with `admin reconcile`. Three had no `none` venue, and exited 0 (`storm` 9411, `venues` 9412, `crashes` 9413).
 Three had one, and exited 1 (9401 to 9403). Every difference there was on a child of that venue that the check's operator had settled by hand.
+
+**Why those differ.** In two more runs (`storm` 9501, `venues` 9502), all nine differences were fills that the check's operator had invented, for children that the `none` venue had lost. `reconcile` is right to show them.
+The router could bust such a fill on "not found". But real venues are `none` because their reads can lag without bound, so a true fill from the venue's staff gets the same answer. That would wipe an honest operator's fill to mend a false one, and was not built.
+With the check changed to invent no fill on that venue, `storm` 9503 (at 0.4 of its length) exited 0 with 75 children settled by hand, and so did `desk-day` 1. Ten such runs were not made.
