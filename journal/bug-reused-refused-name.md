@@ -21,6 +21,7 @@ For the engine that was refused, the name means what it last used it for. Its ro
 
 **What stays.** The old order is still the one that is cancelled if the router stops between the refusal and saving that it was read, or if that engine cancels an order which it did not resend, or which another engine sent.
 Each of these looks exactly like a right cancel of the old order, and of the two mistakes, a cancel is the one that trades nothing. The report names the order that ended.
+These cases are marked in `ReusedNameTest`. A replacement [can no longer raise](bug-refused-name-meant-two-orders.md) the old order from another session.
 
 **Cost.** A TestRequest and a second commit for a refusal, which refusals close together share.
 

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
@@ -25,12 +26,14 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
     /** Without shard 0 it still counts as traced, so that it holds up no other order. Dates keep replacements in order. */
     private CompletableFuture<Subject> traceRefusedName(OrderRef ref) {
         Subject unsettled = new Subject(ref, ref, true, true);
-        return orElse(
-                        orderOfRefusedName(ref)
-                                .thenCompose(order -> find(order)
-                                        .handle((it, failure) -> failure == null ? found(ref, it, true) : unsettled)),
-                        () -> CompletableFuture.completedFuture(new Subject(ref, ref, true)))
-                .exceptionally(failure -> unsettled);
+        Deque<OrderRef> names = new ArrayDeque<>(List.of(ref));
+        return behindRefusedName(ref, names, name -> notFound()).handle((order, failure) -> {
+            if (failure == null) {
+                // A cancel must come the same way again, to keep out held orders with the names in between.
+                return names.size() > 2 ? unsettled : found(ref, order, true);
+            }
+            return names.size() == 1 && isNotFound(failure) ? new Subject(ref, ref, true) : unsettled;
+        });
     }
 
     private static Subject found(OrderRef ref, Order order, boolean refusedElsewhere) {
@@ -54,20 +57,39 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
                 : named;
     }
 
-    private CompletableFuture<OrderRef> orderOfRefusedName(OrderRef ref) {
+    /**
+     * The order that a refused request was for. That request may have named another refused one, but an order that has a
+     * name always comes first.
+     *
+     * @param names gains each name on the way, at its front
+     * @param lastTry is asked about each name that no order has, before it is taken for a refused one
+     */
+    private CompletableFuture<Order> behindRefusedName(
+            OrderRef ref, Deque<OrderRef> names, Function<OrderRef, CompletableFuture<Order>> lastTry) {
         if (!(ref instanceof OrderRef.ByKey byKey)) {
-            return CompletableFuture.failedFuture(unknown());
+            return notFound();
         }
         return front.refusedName(byKey.key())
                 .thenCompose(name -> name.serves(senderCompId)
-                        ? CompletableFuture.completedFuture(name.order())
-                        : find(name.order()).thenApply(old -> {
-                            throw new Refusal(
-                                    Refusal.Kind.CONFLICT,
-                                    "no order has this ClOrdID. " + name.readBy()
-                                            + " used it for a refused change of order " + old.id()
-                                            + ", which is unchanged; if you mean that one, give its OrderID(37)");
-                        }));
+                        ? follow(name.order(), names, lastTry)
+                        : follow(name.order(), new ArrayDeque<>(names), other -> notFound())
+                                .thenApply(old -> {
+                                    throw new Refusal(
+                                            Refusal.Kind.CONFLICT,
+                                            "no order has this ClOrdID. " + name.readBy()
+                                                    + " used it for a refused change of order " + old.id()
+                                                    + ", which is unchanged; if you mean that one, give its OrderID(37)");
+                                }));
+    }
+
+    private CompletableFuture<Order> follow(
+            OrderRef ref, Deque<OrderRef> names, Function<OrderRef, CompletableFuture<Order>> lastTry) {
+        if (names.contains(ref)) {
+            return notFound();
+        }
+        names.addFirst(ref);
+        return firstOf(
+                List.of(() -> find(ref), () -> lastTry.apply(ref), () -> behindRefusedName(ref, names, lastTry)));
     }
 
     /**
@@ -79,22 +101,20 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
         Deque<OrderRef> names = new ArrayDeque<>(List.of(subject.root(), subject.named()));
         boolean indirect = !subject.root().equals(subject.named());
         boolean askShard0 = subject.refusedElsewhere() || !subject.traced();
+        // A new order that was given a refused name must not outlive a cancel, which goes on even if that fails.
+        Function<OrderRef, CompletableFuture<Order>> lastTry =
+                name -> origin.type().equals("F")
+                        ? keepOut(name, origin).exceptionallyCompose(failure -> notFound())
+                        : notFound();
         List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
         steps.add(() -> find(subject.named()));
-        if (origin.type().equals("F") && (askShard0 || indirect)) {
-            // A new order that was given the refused name must not outlive this cancel, which goes on even if that
-            // fails.
-            steps.add(() -> keepOut(subject.named(), origin)
-                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(unknown())));
-        }
         if (indirect) {
+            steps.add(() -> lastTry.apply(subject.named()));
             steps.add(() -> find(subject.root()));
         }
         if (askShard0) {
-            steps.add(() -> orderOfRefusedName(subject.root()).thenCompose(order -> {
-                names.addFirst(order);
-                return find(order);
-            }));
+            steps.add(() -> lastTry.apply(subject.root()));
+            steps.add(() -> behindRefusedName(subject.root(), names, lastTry));
         }
         steps.add(() -> firstOf(names.stream()
                 .distinct()
@@ -105,9 +125,7 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */
     private CompletableFuture<Order> keepOut(OrderRef ref, Origin origin) {
-        return ref instanceof OrderRef.ByKey byKey
-                ? keepOut(byKey.key(), origin)
-                : CompletableFuture.failedFuture(unknown());
+        return ref instanceof OrderRef.ByKey byKey ? keepOut(byKey.key(), origin) : notFound();
     }
 
     /** The order that has this name. Otherwise {@code NOT_FOUND}, once no message up to this one can give it to an order. */
@@ -119,11 +137,19 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
 
     /** Takes each step once those before it have found nothing. */
     private static CompletableFuture<Order> firstOf(List<Supplier<CompletableFuture<Order>>> steps) {
-        CompletableFuture<Order> found = CompletableFuture.failedFuture(unknown());
+        CompletableFuture<Order> found = notFound();
         for (Supplier<CompletableFuture<Order>> step : steps) {
             found = orElse(found, step);
         }
         return found;
+    }
+
+    private static boolean isNotFound(Throwable failure) {
+        return ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND;
+    }
+
+    private static CompletableFuture<Order> notFound() {
+        return CompletableFuture.failedFuture(unknown());
     }
 
     private static Refusal unknown() {
@@ -132,8 +158,6 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
 
     private static <T> CompletableFuture<T> orElse(CompletableFuture<T> first, Supplier<CompletableFuture<T>> next) {
         return first.exceptionallyCompose(
-                failure -> ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND
-                        ? next.get()
-                        : CompletableFuture.failedFuture(failure));
+                failure -> isNotFound(failure) ? next.get() : CompletableFuture.failedFuture(failure));
     }
 }

@@ -47,6 +47,13 @@ final class OrderNames {
         return finder.trace(ref);
     }
 
+    /** Whether a request that is under way or was refused has this ClOrdID, and was about an order with another. */
+    boolean standsForAnother(OrderKey name) {
+        OrderRef ref = new OrderRef.ByKey(name);
+        CompletableFuture<Subject> earlier = given.get(ref);
+        return earlier != null && !(earlier.isDone() && earlier.join().root().equals(ref));
+    }
+
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */
     Runnable give(OrderKey name, CompletableFuture<Subject> subject) {
         OrderRef ref = new OrderRef.ByKey(name);

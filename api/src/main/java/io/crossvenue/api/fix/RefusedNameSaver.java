@@ -1,12 +1,15 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -19,6 +22,9 @@ final class RefusedNameSaver {
     private final Front front;
     private final Loop loop;
     private final Deque<Batch> waiting = new ArrayDeque<>();
+    /** What each name that is being tried was last used for. */
+    private final Map<OrderKey, RefusedNames.Name> latest = new HashMap<>();
+
     private boolean saving;
     private int retrying;
 
@@ -29,24 +35,36 @@ final class RefusedNameSaver {
         this.loop = loop;
     }
 
-    /** Tries until the name is saved, unless too many others are being tried. */
+    /** Tries until the name is saved or has been used again, unless too many others are being tried. */
     @SuppressWarnings("FutureReturnValueIgnored")
     void keep(RefusedNames.Name name, Runnable saved) {
-        save(name).thenAccept(done -> {
-            if (done) {
-                saved.run();
-            } else if (retrying < BATCH_MAX * BATCHES_MAX / 2) {
-                retrying++;
-                loop.schedule(RETRY_NS, () -> {
-                    retrying--;
-                    keep(name, saved);
-                });
+        CompletableFuture<Boolean> attempt = save(name);
+        if (name.readBy().isEmpty()) {
+            latest.put(name.key(), name);
+        }
+        attempt.thenAccept(done -> {
+            if (done || retrying >= BATCH_MAX * BATCHES_MAX / 2) {
+                latest.remove(name.key(), name);
+                if (done) {
+                    saved.run();
+                }
+                return;
             }
+            retrying++;
+            loop.schedule(RETRY_NS, () -> {
+                retrying--;
+                if (!name.readBy().isEmpty() || name.equals(latest.get(name.key()))) {
+                    keep(name, saved);
+                }
+            });
         });
     }
 
     /** Tells whether the name was saved. */
     CompletableFuture<Boolean> save(RefusedNames.Name name) {
+        if (name.readBy().isEmpty()) {
+            latest.remove(name.key());
+        }
         if (waiting.isEmpty() || waiting.getLast().names.size() == BATCH_MAX) {
             if (waiting.size() == BATCHES_MAX) {
                 return CompletableFuture.completedFuture(false);

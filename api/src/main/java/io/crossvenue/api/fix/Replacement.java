@@ -122,20 +122,26 @@ final class Replacement {
                 : date;
     }
 
-    /** A stale replacement is taken only if it asks for less, which like a cancel is safe at any time. */
+    /** A stale replacement, or one that may mean another order, is taken only if it asks for less, which like a cancel is safe at any time. */
     private void checkStillWanted(Order order, Amendment amendment) {
         boolean mayBeOvertaken = !sessionContext.resent().followsLast(message, order);
         if (order.amendments().contains(amendment)) {
             return;
         }
         Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
-        boolean stale = sessionContext.front().latestClockMicros() > origin.staleAtMicros()
-                && ReportedOrder.widens(now, amendment.applyTo(now));
+        boolean widens = ReportedOrder.widens(now, amendment.applyTo(now));
+        boolean stale = widens && sessionContext.front().latestClockMicros() > origin.staleAtMicros();
         if (stale || sessionContext.checkpoints().mayHaveRefused(origin.sequence()) || request.meantAnother(order)) {
             throw stale("the replacement came too late in a replay");
         } else if (mayBeOvertaken) {
             throw stale("the order was replaced by " + ResentReplacements.lastIdOf(order)
                     + ", perhaps after this was first sent");
+        } else if (widens && subject.isGuess(order)) {
+            throw new Refusal(
+                    Refusal.Kind.NOT_ALLOWED,
+                    "OrigClOrdID(41) goes back to a request that was refused in another session. To raise the size or"
+                            + " widen the limit of order " + order.id() + ", give its OrderID(37) or ClOrdID "
+                            + ResentReplacements.lastIdOf(order));
         }
     }
 

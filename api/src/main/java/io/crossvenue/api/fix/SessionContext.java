@@ -52,6 +52,10 @@ record SessionContext(
      */
     @SuppressWarnings("FutureReturnValueIgnored")
     void saveRefusedName(OrderKey name, OrderRef order, Consumer<Runnable> saved, Runnable unsaved) {
+        if (namesItself(name, order)) {
+            calls.tasks().run(() -> saved.accept(() -> {}));
+            return;
+        }
         refusedNames
                 .save(new RefusedNames.Name(name, order))
                 .thenAccept(done ->
@@ -60,17 +64,24 @@ record SessionContext(
 
     /** The same for a refusal that has been sent already. The name is saved as soon as it can be, even after the session's end. */
     void keepRefusedName(OrderKey name, OrderRef order) {
-        refusedNames.keep(
-                new RefusedNames.Name(name, order), () -> calls.tasks().run(() -> noteIfRead(name, order)));
+        if (!namesItself(name, order)) {
+            refusedNames.keep(
+                    new RefusedNames.Name(name, order), () -> calls.tasks().run(() -> noteIfRead(name, order)));
+        }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
+    /** A new order has this ClOrdID, so it no longer stands for the order of a refused request. */
+    void dropRefusedName(OrderKey name) {
+        refusedNames.keep(RefusedNames.Name.taken(name), () -> {});
+    }
+
+    private static boolean namesItself(OrderKey name, OrderRef order) {
+        return order.equals(new OrderRef.ByKey(name));
+    }
+
     private void noteIfRead(OrderKey name, OrderRef order) {
-        calls.tasks().session().allRead().thenAccept(read -> {
-            if (read) {
-                refusedNames.keep(new RefusedNames.Name(name, order, checkpoints.senderCompId()), () -> {});
-            }
-        });
+        RefusedNames.Name read = new RefusedNames.Name(name, order, checkpoints.senderCompId());
+        calls.tasks().session().onceAllRead(() -> refusedNames.keep(read, () -> {}));
     }
 
     /** Tells all that is new in this state of an order, and then runs the answer about it. */

@@ -93,12 +93,18 @@ final class SessionRequests {
         OrderEntry entry = new OrderEntry(sessionContext, order, key, ++lastToken);
         OrderRef ref = new OrderRef.ByKey(key);
         entries.computeIfAbsent(ref, unused -> new ArrayDeque<>()).add(entry);
+        boolean reused = names.standsForAnother(key);
         Runnable named = names.give(key, about);
         Runnable answered = () -> {
             named.run();
             entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
         };
-        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, done) -> entry.start(done)));
+        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, done) -> {
+            if (reused) {
+                sessionContext.dropRefusedName(key);
+            }
+            entry.start(done);
+        }));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 
 /**
@@ -13,6 +14,15 @@ import io.crossvenue.core.order.OrderRef;
 record Subject(OrderRef named, OrderRef root, boolean traced, boolean refusedElsewhere) {
     Subject(OrderRef named, OrderRef root, boolean traced) {
         this(named, root, traced, false);
+    }
+
+    /** Whether only a name that another session refused leads to this order. The trader may have used that name again. */
+    boolean isGuess(Order order) {
+        return (refusedElsewhere || !traced) && !names(named, order) && (refusedElsewhere || !names(root, order));
+    }
+
+    private static boolean names(OrderRef ref, Order order) {
+        return !(ref instanceof OrderRef.ByKey byKey) || order.keys().contains(byKey.key());
     }
 
     Subject namedAs(OrderRef other) {

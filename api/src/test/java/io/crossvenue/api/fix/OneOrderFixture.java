@@ -18,6 +18,13 @@ abstract class OneOrderFixture {
         return "11=" + id + "|" + names + "|" + BUY_100.replace("38=100", "38=" + size);
     }
 
+    RawTrader secondEngine() {
+        RawTrader other = bench.connect("alice-2");
+        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        other.take();
+        return other;
+    }
+
     long size() {
         return cluster.named("a").terms().size();
     }

@@ -104,7 +104,8 @@ class RefusedNameTest extends OneOrderFixture {
         cluster.release();
         bench.settle();
 
-        assertThat(cluster.all()).allMatch(Order::isFinal);
+        assertThat(cluster.submitted).containsKey("b");
+        assertThat(cluster.all()).containsExactly(cluster.named("a")).noneMatch(Order::isFinal);
     }
 
     @Test
@@ -341,12 +342,5 @@ class RefusedNameTest extends OneOrderFixture {
         bench.logOn("alice").send("F", "11=x|41=b|55=RAIN|54=1");
 
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-    }
-
-    private RawTrader secondEngine() {
-        RawTrader other = bench.connect("alice-2");
-        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
-        other.take();
-        return other;
     }
 }

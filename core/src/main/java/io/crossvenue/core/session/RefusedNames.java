@@ -25,13 +25,18 @@ public final class RefusedNames {
     private final Map<String, Set<OrderKey>> byTrader = new HashMap<>();
 
     /**
-     * A refused request's own key, and the order that it was for. It is stored.
+     * A refused request's own key, and the order that it was for, as far as that could be traced. It is stored.
      *
      * @param readBy the SenderCompID of its engine, once that has read the refusal, and until then ""
      */
     public record Name(OrderKey key, OrderRef order, String readBy) {
         public Name(OrderKey key, OrderRef order) {
             this(key, order, "");
+        }
+
+        /** A new order has taken the name, so it stands for no other. */
+        public static Name taken(OrderKey key) {
+            return new Name(key, new OrderRef.ByKey(key));
         }
 
         /** A trader who knows of the refusal may give the name to a new order, and only that engine's session would see it. */
@@ -52,10 +57,13 @@ public final class RefusedNames {
         return names.get(key);
     }
 
-    /** A request that could not be traced may itself have named its order by a refused one. */
+    /** That a refusal has been read is only noted, and brings back no name that has since been dropped or used again. */
     public void add(Name name) {
-        Name earlier = name.order() instanceof OrderRef.ByKey byKey ? get(byKey.key()) : null;
-        keep(earlier == null ? name : new Name(name.key(), earlier.order(), name.readBy()));
+        if (name.equals(Name.taken(name.key()))) {
+            drop(name.key());
+        } else if (name.readBy().isEmpty() || new Name(name.key(), name.order()).equals(get(name.key()))) {
+            keep(name);
+        }
     }
 
     private void keep(Name name) {

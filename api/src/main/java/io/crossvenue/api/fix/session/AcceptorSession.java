@@ -7,7 +7,6 @@ import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -30,7 +29,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
     private final SessionApplication application;
     private final ResendRequests resendRequests;
     private final ClockProbe clockProbe;
-    private final ClockProbe readProbe;
+    private final ReadProbe readProbe;
     private final TraderClock traderClock = new TraderClock();
     private final SessionCharset charset = new SessionCharset(this);
     private SequenceNumbers sequenceNumbers = new SequenceNumbers();
@@ -57,8 +56,8 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         this.loop = loop;
         this.clock = clock;
         resendRequests = new ResendRequests(loop, this, () -> inbound);
-        clockProbe = new ClockProbe("clock:", loop, this, clock);
-        readProbe = new ClockProbe("read:", loop, this, clock);
+        clockProbe = new ClockProbe(loop, this, clock);
+        readProbe = new ReadProbe(loop, this);
         this.application = application;
     }
 
@@ -103,9 +102,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         return clockProbe;
     }
 
-    /** Tells whether the engine soon shows that it has read all that has been sent so far. */
-    public CompletableFuture<Boolean> allRead() {
-        return readProbe.answersAnew();
+    /** Runs the task once the engine shows that it has read all that has been sent so far. */
+    public void onceAllRead(Runnable task) {
+        readProbe.add(task);
     }
 
     public long nextSequence() {

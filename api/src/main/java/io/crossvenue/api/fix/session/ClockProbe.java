@@ -14,15 +14,13 @@ import org.jspecify.annotations.Nullable;
 public final class ClockProbe {
     static final long WAIT_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private final String idPrefix;
     private final Loop loop;
     private final MessageSink sink;
     private final SessionClock clock;
     private @Nullable CompletableFuture<OptionalLong> reading;
     private long probes;
 
-    ClockProbe(String idPrefix, Loop loop, MessageSink sink, SessionClock clock) {
-        this.idPrefix = idPrefix;
+    ClockProbe(Loop loop, MessageSink sink, SessionClock clock) {
         this.loop = loop;
         this.sink = sink;
         this.clock = clock;
@@ -43,12 +41,6 @@ public final class ClockProbe {
         return reading;
     }
 
-    /** Whether a TestRequest that has yet to be sent is answered in time. */
-    CompletableFuture<Boolean> answersAnew() {
-        return (reading == null ? aheadMicros() : reading.thenCompose(earlier -> aheadMicros()))
-                .thenApply(OptionalLong::isPresent);
-    }
-
     void heard(Inbound heartbeat) {
         if (reading != null && id().equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
             reading.complete(OptionalLong.of(clock.micros() - heartbeat.micros(Tag.SENDING_TIME)));
@@ -56,6 +48,6 @@ public final class ClockProbe {
     }
 
     private String id() {
-        return idPrefix + probes;
+        return "clock:" + probes;
     }
 }

@@ -1,0 +1,223 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** The ClOrdID {@code b} is both that of a refused replacement of {@code a}, and that of a new order. */
+class ReusedNameTest extends OneOrderFixture {
+    private static final String ORDER_B = "11=b|" + BUY_100;
+    private static final String REJECTED_B = ORDER_B.replace("40=2", "40=1");
+
+    @BeforeEach
+    void enter() {
+        enterAndReplace();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void theNewOrdersOwnRefusedNamesMeanIt(boolean orderFirst, boolean traced) {
+        if (orderFirst) {
+            alice.send("D", ORDER_B);
+        }
+        refuse("b", "a");
+        if (!orderFirst) {
+            alice = bench.logOn("alice");
+            alice.send("D", ORDER_B);
+        }
+        if (traced) {
+            refuse("d", "b");
+        } else {
+            refuseUntraced("d", "b");
+        }
+
+        cancel(bench.logOn("alice"), "d");
+
+        assertThat(cluster.named("b").status()).isEqualTo(Status.CANCELLED);
+        assertThat(cluster.named("a").isFinal()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void aRejectedOrderTakesTheNameAway(boolean sameSession, boolean readFirst) {
+        alice.answersTestRequests = readFirst;
+        refuse("b", "a");
+        RawTrader refused = alice;
+        if (!sameSession) {
+            alice = bench.logOn("alice");
+        }
+        alice.send("D", REJECTED_B);
+        assertThat(alice.heard(11, 39)).endsWith("11=b 39=8");
+        answerReadRequests(refused);
+
+        assertUnknown("b");
+    }
+
+    @Test
+    void soDoesOneThatFoundNoLeader() {
+        refuse("b", "a");
+        bench.failNext(1, UNAVAILABLE, false);
+        alice.send("D", ORDER_B);
+        assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
+
+        assertUnknown("b");
+    }
+
+    @Test
+    void aSaveThatIsTriedAgainDoesNotBringTheNameBack() {
+        cluster.sessionsDown = true;
+        alice.send("G", replace("b", "41=a", 500) + "|1=");
+        cluster.sessionsDown = false;
+        alice.send("D", REJECTED_B);
+        bench.pass(3);
+
+        assertUnknown("b");
+    }
+
+    @Test
+    void aRefusalThatIsReadLateCountsAsRead() {
+        alice.answersTestRequests = false;
+        refuse("b", "a");
+        bench.pass(2);
+        answerReadRequests(alice);
+
+        cancel(secondEngine(), "b");
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"38=500|44=0.55, 35=9, 200", "38=10|44=0.60, 35=9, 200", "38=10|44=0.55, 35=8, 10"})
+    void aNameFromAnotherSessionServesOnlyToAskForLess(String terms, String answer, long size) {
+        refuse("b", "a");
+        alice = bench.logOn("alice");
+        alice.take();
+
+        alice.send("G", "11=e|41=b|55=RAIN|54=1|40=2|59=1|" + terms);
+
+        assertThat(alice.heard(35, 37)).containsExactly(answer + " 37=K001");
+        assertThat(size()).isEqualTo(size);
+    }
+
+    @Test
+    void norDoesAChainOfReplacementsBehindItRaiseTheOrderUntilOneNamesItOutright() {
+        refuse("b", "a");
+        alice = bench.logOn("alice");
+        alice.queue("G", replace("e", "41=b", 500));
+        alice.send("G", replace("f", "41=e", 600));
+        assertThat(size()).isEqualTo(200);
+
+        alice.send("G", replace("g", "41=f|37=K001", 700));
+
+        assertThat(size()).isEqualTo(700);
+    }
+
+    @Test
+    void aCancelKeepsOutAHeldOrderWhoseNameItPassesOnTheWay() {
+        refuse("b", "a");
+        String held = RawTrader.frame(alice.body("D", ORDER_B));
+        RawTrader first = alice;
+        refuseUntraced("d", "b");
+
+        cancel(bench.logOn("alice"), "d");
+        first.write(held);
+        bench.settle();
+
+        assertThat(cluster.submitted).containsKey("b");
+        assertThat(cluster.all()).allMatch(Order::isFinal);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"p", "q"})
+    void namesThatStandOnlyForEachOtherAreUnknown(String second) {
+        refuseUntraced("p", "q");
+        refuseUntraced("q", second);
+
+        assertUnknown("p");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks like a right cancel of the old order",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelSparesTheOldOrderIfTheRouterStoppedBeforeItSavedThatTheRefusalWasRead() {
+        alice.answersTestRequests = false;
+        refuse("b", "a");
+        alice.body("D", ORDER_B);
+
+        cancel(secondEngine(), "b");
+
+        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks like a right cancel of the old order",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelSparesTheOldOrderIfAnotherEngineSentTheNewOne() {
+        refuse("b", "a");
+        cluster.holdNextChange();
+        secondEngine().send("D", ORDER_B);
+
+        cancel(alice, "b");
+
+        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks like a right cancel of the old order",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelSparesTheOldOrderIfItsEngineDidNotResendTheNewOne() {
+        refuse("b", "a");
+        alice.body("D", ORDER_B);
+
+        cancel(bench.logOn("alice"), "b");
+
+        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+    }
+
+    private void refuse(String id, String order) {
+        alice.send("G", replace(id, "41=" + order, 500).replace("54=1", "54=2"));
+        assertThat(alice.heard(35, 11)).endsWith("35=9 11=" + id);
+    }
+
+    /** In a new session, which knows no order. */
+    private void refuseUntraced(String id, String order) {
+        alice = bench.logOn("alice", alice.cursor);
+        cluster.down = true;
+        alice.send("G", replace(id, "41=" + order, 500));
+        assertThat(alice.heard(35, 380)).endsWith("35=j 380=4");
+        cluster.down = false;
+    }
+
+    private static void answerReadRequests(RawTrader engine) {
+        engine.all.stream()
+                .map(message -> message.getOrDefault(112, ""))
+                .filter(id -> id.startsWith("read:"))
+                .toList()
+                .forEach(id -> engine.send("0", "112=" + id));
+    }
+
+    private static void cancel(RawTrader engine, String order) {
+        engine.send("F", "11=x|41=" + order + "|55=RAIN|54=1");
+    }
+
+    private void assertUnknown(String name) {
+        RawTrader later = bench.logOn("alice");
+        later.take();
+        cancel(later, name);
+        assertThat(later.heard(35, 39)).containsExactly("35=9 39=8");
+    }
+}
