@@ -1,6 +1,6 @@
 # A flood of clients that queue and repeat outlasts its cause
 
-**Still open.** One part is fixed, and a prototype shows how to fix the rest.
+**Still open.** One part is fixed. [A second attempt](#a-second-attempt-dismissing-repeats) drained the backlog with no wrong answer, but was not proved in time and is not in the code.
 
 **Found by** testers of the docs and of clients' records. `flood.yaml` with `orders.dropAfterMs=null` fails the audit with `late-final` and `not-final`. `flood-queued.yaml` is that scenario.
 
@@ -43,6 +43,43 @@ The prototypes were not kept, since they turn late orders into wrong answers. Th
 - It changes a promise, that an overload saves nothing of what it refuses. A program that repeats an id after a 429 could get 410.
 
 A bounded table of tombstones in memory was not tried: a flood would fill it, and FIX replacements and cancels of unknown orders need its room.
+
+## A second attempt: dismissing repeats
+
+An `ioc` order that a flood had refused, and that came again while the flood lasted, was saved as a cancelled order with the reason `overload`. It took the path of any submit, without the planner.
+So the archive, retention and the checks for repeats and lost history all applied, and the log needed no new command.
+
+- A repeat often comes to another router. So fronts swapped hashes of what they refused, through the leader, every 100 ms. No answer's truth rested on those.
+- Repeats had their own queue at the leader, and shortened the slices of new orders. Without that, stale orders that no router had seen filled the thread.
+- Each front gave one later copy of a dismissed order a 429, and passed the next on.
+- An order that could rest was left alone. The first version cancelled those too, and broke P17 on 115 orders.
+
+Everything shared 7 cores of a crowded machine, whose speed drifted by a factor of two. The audit allows until 55 s. Stars mark versions that also dismissed resting orders.
+
+| Clients | Flood a second | Routers | Open orders | Audit |
+|---|--:|---|---|---|
+| Queue, repeat | 20,000 | As they are | 206,000 at 57 s | 3,227 `late-final`, 479 `not-final` |
+| | | Dismissing*, five tunings | 49 at 53 s at best, and 50,000 at 57 s at worst | 27 to 13,159 `late-final` |
+| | | Dismissing, with a cheap hash | 1,400 at 53 s | 359 `late-final`, with two elections | |
+| Queue, repeat | 11,000 | As they are | 110,000 at 55 s | 4,318 `late-final`, 311 `not-final` |
+| | | Dismissing | 3,700 at 36 s | Clean |
+| Queue | 20,000 | As they are | 136,000 at 59 s | 2,642 `late-final`, 273 `not-final` |
+| | | Dismissing* | 8,100 at 37 s | 17 `late-final` |
+| Drop | 20,000 | As they are | | Clean in two of two, with no election. A cancel's p99 was 0.8 and 1.0 s. |
+| | | Dismissing | | **248 `late-final` in one of three.** Each had an election, and a p99 of 4.6 to 14 s. |
+| | | Dismissing, with a cheap hash | | Clean in its one run, with no election and a p99 of 1.0 s |
+
+**Why it was not kept.** It never passed at the full rate, and it made `flood.yaml` itself fail once. The likely cause was the MD5 of each refused key, in cold code, but that was found with time for only the two runs with a cheap hash.
+It also makes a flood save something, and does not help with `gtc` orders. The plan `flood` still broke P81: 681 late refusals against 6,503, the last after 41 s.
+
+**What the runs taught.**
+
+- The shard takes only about 1,200 orders a second because every thread wants a core. The leader's got half of one, and its profile was flat.
+- Refusing before parsing would not keep doubt away. Parsing is a small part of an API thread's profile, and the load spends about as much on an attempt as the routers.
+- A router that saves nothing of a first attempt needs two to end an order in doubt. Clients add a copy of each open order every 6 s, and later orders wait behind those.
+  About 900,000 attempts were answered in the best run, at about 20,000 a second. So 7 cores leave little margin. That is no proof that no router can pass.
+- Two of the 17 late orders were traced. They had ended in time, but their traders had each changed router twice, and heard 12 s late. Why was not found.
+- Rejecting a FIX order for good, after a look-up, changed no verdict.
 
 ## Tests
 
