@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.history.HistoryState.Checkpoint;
 import io.crossvenue.core.history.HistoryState.Restart;
 import io.crossvenue.core.order.Child;
@@ -290,6 +291,15 @@ public final class HistoryIntegrity implements History {
                 by,
                 "orders no longer wait for " + venue + " to list its children. It may hold a forgotten one"));
         return moveOn(restart.waiving(venue));
+    }
+
+    /** A venue that this shard's backup did not know of may hold its forgotten children all the same. */
+    public boolean awaitNewVenues() {
+        List<String> unlisted = ledger.desk().venues().stream()
+                .map(VenueTerms::name)
+                .filter(venue -> lists(venue) == 0 && !restart.unchecked().contains(venue))
+                .toList();
+        return restart.closed() && !unlisted.isEmpty() && moveOn(restart.awaiting(unlisted));
     }
 
     public boolean reopened() {

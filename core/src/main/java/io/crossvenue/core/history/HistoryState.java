@@ -4,6 +4,7 @@ import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,12 @@ public record HistoryState(
             List<String> others =
                     unchecked.stream().filter(other -> !other.equals(venue)).toList();
             return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, others, waived, closed, copied);
+        }
+
+        Restart awaiting(List<String> venues) {
+            List<String> all =
+                    Stream.concat(unchecked.stream(), venues.stream()).toList();
+            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, all, waived, closed, copied);
         }
 
         Restart waiving(String venue) {

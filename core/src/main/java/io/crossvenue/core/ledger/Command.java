@@ -222,6 +222,9 @@ public sealed interface Command {
     record Restarted(long serial, long lastEntryMicros, List<String> venues, boolean closed, boolean copied)
             implements Command, OfHistory {}
 
+    /** The wait after a start also covers the venues that have joined the shard's desk since. */
+    record AwaitNewVenues() implements Command, OfHistory {}
+
     /** The wait for the other shards and for venues that are away is over. */
     record Reopened() implements Command, OfHistory {}
 

@@ -25,6 +25,8 @@ record HistoryCommands(Ledger ledger) implements HistoryIntegrity.Owner {
             return history.dropForgotten();
         } else if (command instanceof Command.Listed listed) {
             return history.listed(listed.venue(), listed.throughMicros());
+        } else if (command instanceof Command.AwaitNewVenues) {
+            return history.awaitNewVenues();
         } else if (command instanceof Command.Reopened) {
             return history.reopened();
         } else if (command instanceof Command.Waive waive) {

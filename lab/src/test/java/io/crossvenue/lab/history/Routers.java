@@ -200,7 +200,14 @@ final class Routers {
     void dropBirchFrom(Node node) {
         IntFunction<RouterSettings> before = settings;
         settings = id -> nodes.get(id).equals(node)
-                ? forgetful(id, Finality.ORDERED, ArchiveOptions.DEFAULT, 1, nodes.size(), new FixAdapter(), "alder")
+                ? forgetful(
+                        id,
+                        Finality.ORDERED,
+                        ArchiveOptions.DEFAULT,
+                        before.apply(id).membership().shards(),
+                        nodes.size(),
+                        new FixAdapter(),
+                        "alder")
                 : before.apply(id);
     }
 

@@ -11,14 +11,18 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order has traded at birch since the backup, and the routers are restored with a file that has only alder. */
 class VenueMissingFromFileTest {
-    private final Routers routers = Routers.withBirch(1, 1);
+    private Routers routers;
 
-    @Test
-    void aRestoreWaitsForEveryVenueOfTheDesk() {
+    @ParameterizedTest(name = "{0} shards")
+    @ValueSource(ints = {1, 2})
+    void aRestoreWaitsForEveryVenueOfTheDesk(int shards) {
+        routers = Routers.withBirch(1, shards);
         List<Storage.Image> backups =
                 routers.nodes.stream().map(node -> node.machine.disk().copy()).toList();
         tradeAtBirchAndStop();
@@ -26,11 +30,13 @@ class VenueMissingFromFileTest {
         routers.nodes.forEach(node -> node.machine.disk().restore(backups.get(node.id)));
         routers.nodes.forEach(Routers.Node::start);
 
-        assertNothingTradesUntilBirchIsWaived();
+        assertNothingTradesUntilBirchIsWaived(shards);
     }
 
-    @Test
-    void theFoldersThatInitMadeWaitForEveryVenueOfTheFirstDesk() {
+    @ParameterizedTest(name = "{0} shards")
+    @ValueSource(ints = {1, 2})
+    void theFoldersThatInitMadeWaitForEveryVenueOfTheFirstDesk(int shards) {
+        routers = Routers.withBirch(1, shards);
         List<VenueTerms> venues = routers.ask(front ->
                 CompletableFuture.completedFuture(List.copyOf(front.desk().venues())));
         DeskChange first = new DeskChange.Together(List.of(
@@ -42,7 +48,7 @@ class VenueMissingFromFileTest {
         routers.nodes.forEach(node -> node.firstDesk = first);
         routers.nodes.forEach(Routers.Node::startAsCreated);
 
-        assertNothingTradesUntilBirchIsWaived();
+        assertNothingTradesUntilBirchIsWaived(shards);
     }
 
     private void tradeAtBirchAndStop() {
@@ -53,12 +59,16 @@ class VenueMissingFromFileTest {
         routers.nodes.forEach(node -> node.machine.powerOff());
     }
 
-    private void assertNothingTradesUntilBirchIsWaived() {
+    private void assertNothingTradesUntilBirchIsWaived(int shards) {
         routers.awaitReady();
         routers.runFor(10_000);
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("forgotten"), buy(7))))
                 .hasMessageContaining("it waits for birch");
         assertThat(routers.childrenAtVenue()).isZero();
+        IntStream.range(0, shards)
+                .forEach(shard -> assertThat(
+                                routers.ask(front -> front.health(shard)).uncheckedVenues())
+                        .containsExactly("birch"));
 
         routers.ask(front -> front.waive("ops", "birch", front.now()));
         routers.runFor(500);

@@ -4,7 +4,6 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
@@ -78,18 +77,10 @@ public final class HistoryCheck {
     private List<String> venues() {
         return Stream.concat(
                         context.settings().venues().stream().map(RouterSettings.VenueEndpoint::terms),
-                        desk().venues().stream())
+                        committed.desk().venues().stream())
                 .map(VenueTerms::name)
                 .distinct()
                 .toList();
-    }
-
-    /** Folders that are as {@code init} made them may be a backup too, and shard 0 is about to save their first desk. */
-    private Desk desk() {
-        DeskChange first = committed.ids().shard() == 0 && committed.desk().revision() == 0
-                ? context.settings().firstDesk().get()
-                : null;
-        return first == null ? committed.desk() : Desk.EMPTY.after(new Revision(1, 0, "", 0, first));
     }
 
     /** The committed ledger may have a new venue, or a loss. */

@@ -84,6 +84,7 @@ public final class Reopening {
     }
 
     private void look() {
+        term.leader.propose(new Command.AwaitNewVenues());
         if (history().restart().awaited().isEmpty() && others.isEmpty()) {
             term.leader.propose(new Command.Reopened());
             closed = false;
