@@ -58,6 +58,9 @@ class DeskHistoryTest {
         for (Desk later : List.of(upgraded, Desk.of(upgraded.whole()))) {
             assertThat(later.mayHaveRevoked("old-1")).isTrue();
             assertThat(later.mayHaveRevoked("new")).isFalse();
+            assertThat(later.mayHaveRevoked(taking.equals(largeUpload("new-")) ? "new-2" : "old-2"))
+                    .as("a key of a forgotten upload that is still held")
+                    .isFalse();
         }
         assertThat(Desk.of(desk.whole()).mayHaveRevoked("other")).isFalse();
     }
