@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -355,8 +356,7 @@ class MoveTest {
         if (newFile && !keepAdded) {
             ADDED.forEach(router -> grown.vouch(0, router));
         }
-        assertThat(commitAmong(grown, keepAdded ? ADDED : FOUNDERS))
-                .isGreaterThanOrEqualTo(10 + (keepAdded ? added : restored));
+        assertThat(commitAmong(grown, keepAdded ? ADDED : FOUNDERS)).isEqualTo(10 + (keepAdded ? added : restored));
     }
 
     @Test
@@ -371,6 +371,26 @@ class MoveTest {
 
         assertThat(IntStream.range(0, 6).mapToObj(grown::status))
                 .allMatch(status -> status.waitingFor().endsWith(NextStep.CHOOSE_A_HISTORY));
+    }
+
+    @Test
+    void neitherSideYieldsThoughTheRestoredOneHasTakenNoOrder() {
+        Cluster grown = grownAwayFromRestoredRouters();
+        ADDED.forEach(router -> grown.machine(router).powerOff());
+        FOUNDERS.forEach(grown::startOnItsOwnHistory);
+        grown.warm();
+
+        ADDED.forEach(grown::start);
+        grown.warm();
+
+        assertThat(Stream.of(0, 3)
+                        .map(router -> grown.run(router)
+                                .replication
+                                .peers()
+                                .placement()
+                                .get()
+                                .replicasOf(0)))
+                .containsExactly(FOUNDERS, ADDED);
     }
 
     /** They hold only shard 1, so they can decide no placement that would show that they have gone on. */

@@ -112,6 +112,8 @@ class OwnOrdersTest {
     /** A status that lags by 5 s says nothing of the child. */
     @ParameterizedTest
     @CsvSource({
+        "0, 0, 5000, 5500",
+        "0, 0, 0, 5500",
         "0, 5000, 5000, 5500",
         "0, 5000, 0, 5500",
         "1, 5000, 5000, 6200",
