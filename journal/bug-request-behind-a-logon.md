@@ -8,6 +8,6 @@
 
 **Fix.** Every state is told in slices if it is long, whatever brought it, and an answer waits behind its order's reports (`UnsentReports`). A cancel or replacement is still saved without waiting for them.
 
-**Cost.** The answer comes at its reader's pace. A cancel behind a repeat of such an order waits for that repeat's answer.
+**Cost.** The answer comes at its reader's pace. At first [later requests waited too](bug-change-waits-for-a-reader.md).
 
 **Test.** `FixRecoveryTest.noRequestMakesALongHistoryComeFasterThanItIsRead`.

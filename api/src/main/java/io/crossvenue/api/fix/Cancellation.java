@@ -1,14 +1,17 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One cancel, until it is saved or refused. The order's own reports tell the rest. */
-record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, Runnable done) {
+record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, Turn turn) {
     void start() {
         if (message.origin().replayed()) {
             lookUp();
@@ -33,11 +36,13 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     }
 
     private void send(OrderRef target) {
+        SessionContext context = request.sessionContext();
         if (!reporter().expectCancel(target, message)) {
-            afterReports(target, done);
+            finish(
+                    target,
+                    Objects.requireNonNull(context.reportedOrders().get(target)).order());
             return;
         }
-        SessionContext context = request.sessionContext();
         context.calls()
                 .change(
                         () -> context.front()
@@ -48,15 +53,37 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                         message.origin().resent(),
                         accepted -> {
                             reporter().cancelSaved(target, message, accepted.order());
-                            afterReports(target, done);
+                            finish(target, accepted.order());
                         },
-                        (refusal, inDoubt) -> afterReports(target, () -> refused(target, refusal)));
+                        (refusal, inDoubt) -> {
+                            if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
+                                turn.stepAside().run();
+                            }
+                            afterReports(target, () -> refused(target, refusal));
+                        });
+    }
+
+    /** The order's reports answer it. If it came too late or behind another, the order does not keep its ClOrdID. */
+    private void finish(OrderRef target, Order order) {
+        turn.stepAside().run();
+        afterReports(target, () -> {
+            if (!message.origin().id().equals(order.timeline().cancelId())) {
+                keepName(new OrderRef.ByKey(order.key()));
+            }
+            turn.done().run();
+        });
+    }
+
+    private void keepName(OrderRef order) {
+        SessionContext context = request.sessionContext();
+        context.keepRefusedName(context.ownKey(message), order);
     }
 
     private void refused(OrderRef target, Refusal refusal) {
         SessionContext context = request.sessionContext();
         if (!reporter().dropCancel(target, message)) {
-            done.run();
+            keepName(subject.root());
+            turn.done().run();
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
             lookUp();
         } else {
@@ -75,19 +102,21 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
         if (ClusterRequests.passing(refusal)) {
             tell(reported, refusal);
+        } else if (reported == null) {
+            request.refuse(null, refusal, turn, null);
         } else {
-            request.refuse(reported, refusal, done, null);
+            OrderRef order = new OrderRef.ByKey(reported.order().key());
+            request.refuse(reported, refusal, turn.andOnceDone(() -> keepName(order)), null);
         }
     }
 
     /** A passing refusal sends the engine to another router, so it does not wait for its name to be saved. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
-        SessionContext context = request.sessionContext();
-        context.answers().rejectChange(message, reported, refusal);
+        request.sessionContext().answers().rejectChange(message, reported, refusal);
         if (ClusterRequests.passing(refusal)) {
-            context.keepRefusedName(context.ownKey(message), subject.root());
+            keepName(subject.root());
         }
-        done.run();
+        turn.done().run();
     }
 
     private Reporter reporter() {

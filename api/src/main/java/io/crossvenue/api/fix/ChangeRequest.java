@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
@@ -79,11 +80,14 @@ record ChangeRequest(
     }
 
     /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */
-    void refuse(@Nullable ReportedOrder reported, Refusal refusal, Runnable done, @Nullable Runnable unsaved) {
-        Runnable tell = () -> sessionContext.reporter().afterReports(reported, () -> {
-            sessionContext.answers().rejectChange(message, reported, refusal);
-            done.run();
-        });
+    void refuse(@Nullable ReportedOrder reported, Refusal refusal, Turn turn, @Nullable Runnable unsaved) {
+        Runnable tell = () -> {
+            turn.stepAside().run();
+            sessionContext.reporter().afterReports(reported, () -> {
+                sessionContext.answers().rejectChange(message, reported, refusal);
+                turn.done().run();
+            });
+        };
         sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved == null ? tell : unsaved);
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.ReportedOrders;
@@ -29,6 +30,7 @@ final class OrderEntry {
     private final Origin origin;
     private final OrderKey key;
     private final FixOrigin message;
+    private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private long floodRetryNs = ClusterRequests.RETRY_NS;
     /** Set while the next attempt is waiting for its time. */
@@ -66,12 +68,13 @@ final class OrderEntry {
         if (due != null) {
             sessionContext.calls().retry(() -> due.complete(true));
         }
-        return answered;
+        return known;
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    void start(Runnable done) {
-        answered.thenRun(done);
+    void start(Turn turn) {
+        known.thenRun(turn.stepAside());
+        answered.thenRun(turn.done());
         Terms terms;
         try {
             Terms stated = request.orderFields().terms();
@@ -218,6 +221,7 @@ final class OrderEntry {
         ReportedOrder reported = noCheckpoint
                 ? sessionContext.reporter().retold(order)
                 : sessionContext.reporter().answered(order);
+        settle();
         sessionContext.reporter().afterReports(reported, () -> answerRepeat(order, reported, whyNot));
     }
 
@@ -233,7 +237,7 @@ final class OrderEntry {
             }
             sessionContext.answers().status(reported);
         }
-        finish();
+        answered.complete(true);
     }
 
     private void reject(Refusal refusal) {
@@ -251,7 +255,13 @@ final class OrderEntry {
     }
 
     private void finish() {
-        sessionContext.reporter().entering(key, false);
+        settle();
         answered.complete(true);
+    }
+
+    /** The outcome is known, though its answer may have to wait for the order's reports. */
+    private void settle() {
+        sessionContext.reporter().entering(key, false);
+        known.complete(true);
     }
 }

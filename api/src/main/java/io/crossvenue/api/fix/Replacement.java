@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
@@ -27,23 +28,16 @@ final class Replacement {
     private final Origin origin;
     private final Subject subject;
     private final ChangeDate date;
-    private final Runnable stepAside;
-    private final Runnable done;
+    private final Turn turn;
     private boolean inDoubt;
 
     Replacement(
-            ChangeRequest request,
-            ApplicationRequest.Replace message,
-            ChangeDate date,
-            Subject subject,
-            Runnable stepAside,
-            Runnable done) {
+            ChangeRequest request, ApplicationRequest.Replace message, ChangeDate date, Subject subject, Turn turn) {
         this.date = date;
         this.request = request;
         this.message = message;
         this.subject = subject;
-        this.stepAside = stepAside;
-        this.done = done;
+        this.turn = turn;
         sessionContext = request.sessionContext();
         origin = message.origin();
         inDoubt = origin.resent();
@@ -99,12 +93,11 @@ final class Replacement {
     }
 
     private void saved(Order order, boolean changed) {
-        stepAside.run();
-        sessionContext.answer(order, told -> {
+        sessionContext.answer(order, turn.stepAside(), told -> {
             if (!changed) {
                 sessionContext.answers().status(told);
             }
-            done.run();
+            turn.done().run();
         });
     }
 
@@ -182,12 +175,12 @@ final class Replacement {
             if (passing) {
                 sessionContext.calls().retry(this::start);
             } else {
-                stepAside.run();
+                turn.stepAside().run();
                 sessionContext.calls().retry(() -> tell(reported, refusal));
             }
         };
         if (reported == null && !passing) {
-            request.refuse(null, refusal, done, again);
+            request.refuse(null, refusal, turn, again);
             return;
         }
         OrderRef order = reported == null
@@ -196,14 +189,7 @@ final class Replacement {
         sessionContext.saveRefusedName(
                 sessionContext.ownKey(message),
                 order,
-                told -> request.refuse(
-                        reported,
-                        refusal,
-                        () -> {
-                            told.run();
-                            done.run();
-                        },
-                        again),
+                told -> request.refuse(reported, refusal, turn.andOnceDone(told), again),
                 again);
     }
 

@@ -1,11 +1,13 @@
 package io.crossvenue.api.fix;
 
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs requests that share a name one after the other, and all others at once. Without it, a cancel sent right behind
@@ -13,51 +15,54 @@ import java.util.function.Consumer;
  */
 final class RequestSequencer {
     private final Executor executor;
-    private final Map<Object, Turn> last = new HashMap<>();
+    /** Oldest first. A request starts once it is first under each of its names. */
+    private final Map<Object, Set<Place>> lines = new HashMap<>();
 
     RequestSequencer(Executor executor) {
         this.executor = executor;
     }
 
-    /** The work is given a task, which it runs once it has finished. */
-    void take(List<?> names, Consumer<Runnable> work) {
-
-        Turn turn = new Turn(names, work);
-        for (Object name : names) {
-            Turn before = last.put(name, turn);
-            if (before != null && !before.equals(turn)) {
-                before.followers.add(turn);
-                turn.waitingFor++;
-            }
-        }
-        if (turn.waitingFor == 0) {
-            turn.start();
-        }
+    /** The work is given a task that gives up its place. The same task is returned, and may be run before the work starts. */
+    Runnable take(List<?> names, Consumer<Runnable> work) {
+        Place place = new Place(names, work);
+        names.forEach(name ->
+                lines.computeIfAbsent(name, unused -> new LinkedHashSet<>()).add(place));
+        place.startIfFirst(Runnable::run);
+        return place::leave;
     }
 
-    private final class Turn {
+    private final class Place {
         private final List<?> names;
         private final Consumer<Runnable> work;
-        private final List<Turn> followers = new ArrayList<>();
-        private int waitingFor;
+        private boolean started;
 
-        Turn(List<?> names, Consumer<Runnable> work) {
+        Place(List<?> names, Consumer<Runnable> work) {
             this.names = names;
             this.work = work;
         }
 
-        void start() {
-            work.accept(this::finish);
+        void startIfFirst(Executor starter) {
+            if (!started && names.stream().allMatch(name -> equals(first(name)))) {
+                started = true;
+                starter.execute(() -> work.accept(this::leave));
+            }
         }
 
-        private void finish() {
-
-            names.forEach(name -> last.remove(name, this));
-            for (Turn follower : followers) {
-                if (--follower.waitingFor == 0) {
-                    executor.execute(follower::start);
+        void leave() {
+            for (Object name : names) {
+                lines.computeIfPresent(name, (unused, line) -> line.remove(this) && line.isEmpty() ? null : line);
+            }
+            for (Object name : names) {
+                Place next = first(name);
+                if (next != null) {
+                    next.startIfFirst(executor);
                 }
             }
         }
+    }
+
+    private @Nullable Place first(Object name) {
+        Set<Place> line = lines.get(name);
+        return line == null ? null : line.iterator().next();
     }
 }

@@ -29,7 +29,15 @@ final class RequestTurns {
     private int unfinished;
 
     /** @param stepAside lets the order's later requests start, since this one can no longer change it */
-    record Turn(Runnable stepAside, Runnable done) {}
+    record Turn(Runnable stepAside, Runnable done) {
+        /** The task runs once the request has been answered. */
+        Turn andOnceDone(Runnable task) {
+            return new Turn(stepAside, () -> {
+                task.run();
+                done.run();
+            });
+        }
+    }
 
     RequestTurns(SessionTasks tasks) {
         this.tasks = tasks;
@@ -44,61 +52,35 @@ final class RequestTurns {
 
     /** The work is given a task, which it runs once it has finished. */
     void takeListing(Consumer<Runnable> work) {
-        unfinished++;
-        run(List.of(LISTING), work);
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Turn turn = begin(left);
+        waitIn(running, List.of(LISTING), left, next -> work.accept(turn.done()));
     }
 
-    /** The same for a request about one order. It also waits for those that use any of the other names. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    void take(String symbol, CompletableFuture<Subject> about, List<?> otherNames, BiConsumer<Subject, Runnable> work) {
-        unfinished++;
-        tracing.take(
-                List.of(symbol),
-                next -> about.thenAccept(subject -> tasks.run(() -> {
-                    List<?> names = Stream.concat(Stream.of(subject.root(), subject.named()), otherNames.stream())
-                            .toList();
-                    if (subject.traced()) {
-                        run(names, done -> work.accept(subject, done));
-                        next.run();
-                    } else {
-                        // Any later request on the Symbol could be about the same order.
-                        run(
-                                names,
-                                done -> work.accept(subject, () -> {
-                                    done.run();
-                                    next.run();
-                                }));
-                    }
-                })));
+    /** Takes a request about one order. It also waits for those that use any of the other names. */
+    void take(String symbol, CompletableFuture<Subject> about, List<?> otherNames, BiConsumer<Subject, Turn> work) {
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Turn turn = begin(left);
+        lineUp(symbol, about, otherNames, left, subject -> work.accept(subject, turn));
     }
 
-    /** The same for a replacement, which may give up its turn before it has been answered. */
-    @SuppressWarnings("FutureReturnValueIgnored")
+    /** The same for a replacement. */
     void takeReplacement(OrderKey own, CompletableFuture<Subject> about, BiConsumer<Subject, Turn> work) {
         take(
                 own.contract(),
                 about,
                 List.of(new OrderRef.ByKey(own)),
-                (subject, next) -> copies.take(List.of(own), nextCopy -> {
-                    CompletableFuture<Boolean> aside = new CompletableFuture<>();
-                    aside.thenRun(() -> {
-                        unfinished++;
-                        tasks.run(next);
-                    });
-                    work.accept(subject, new Turn(() -> aside.complete(true), () -> {
-                        aside.complete(true);
-                        unfinished--;
-                        nextCopy.run();
-                    }));
-                }));
+                (subject, turn) ->
+                        copies.take(List.of(own), nextCopy -> work.accept(subject, turn.andOnceDone(nextCopy))));
     }
 
     /** The same for a request that changes nothing, so that it holds up no request about another order. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void takeQuestion(String symbol, CompletableFuture<Subject> about, BiConsumer<Subject, Runnable> work) {
-        unfinished++;
+    void takeQuestion(String symbol, CompletableFuture<Subject> about, BiConsumer<Subject, Turn> work) {
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Turn turn = begin(left);
         about.thenAccept(subject -> tasks.run(() -> tracing.take(List.of(symbol), next -> {
-            run(List.of(subject.root(), subject.named()), done -> work.accept(subject, done));
+            waitIn(running, List.of(subject.root(), subject.named()), left, unused -> work.accept(subject, turn));
             next.run();
         })));
     }
@@ -113,14 +95,12 @@ final class RequestTurns {
             CompletableFuture<Subject> about,
             List<?> otherNames,
             Function<Subject, CompletableFuture<?>> orderKnown,
-            BiConsumer<Subject, Runnable> work) {
+            BiConsumer<Subject, Turn> work) {
         CompletableFuture<Subject> due = new CompletableFuture<>();
-        CompletableFuture<Boolean> finished = new CompletableFuture<>();
-        due.thenAccept(subject -> tasks.run(() -> work.accept(subject, () -> finished.complete(true))));
-        take(symbol, about, otherNames, (subject, done) -> {
-            finished.thenRun(done);
-            due.complete(subject);
-        });
+        CompletableFuture<Boolean> left = new CompletableFuture<>();
+        Turn turn = begin(left);
+        due.thenAccept(subject -> tasks.run(() -> work.accept(subject, turn)));
+        lineUp(symbol, about, otherNames, left, due::complete);
         if (!due.isDone()) {
             tasks.later(
                     CANCEL_PATIENCE_NS,
@@ -132,12 +112,40 @@ final class RequestTurns {
         }
     }
 
-    private void run(List<?> names, Consumer<Runnable> work) {
-        running.take(
-                names,
-                done -> work.accept(() -> {
-                    unfinished--;
-                    done.run();
-                }));
+    /** @param left completes once the request needs no place in any line, even if its turn has not come */
+    private Turn begin(CompletableFuture<Boolean> left) {
+        unfinished++;
+        return new Turn(() -> left.complete(true), () -> {
+            unfinished--;
+            left.complete(true);
+        });
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void lineUp(
+            String symbol,
+            CompletableFuture<Subject> about,
+            List<?> otherNames,
+            CompletableFuture<Boolean> left,
+            Consumer<Subject> work) {
+        waitIn(
+                tracing,
+                List.of(symbol),
+                left,
+                next -> about.thenAccept(subject -> tasks.run(() -> {
+                    List<?> names = Stream.concat(Stream.of(subject.root(), subject.named()), otherNames.stream())
+                            .toList();
+                    waitIn(running, names, left, unused -> work.accept(subject));
+                    // Otherwise any later request on the Symbol could be about the same order.
+                    if (subject.traced()) {
+                        next.run();
+                    }
+                })));
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private static void waitIn(
+            RequestSequencer line, List<?> names, CompletableFuture<Boolean> left, Consumer<Runnable> work) {
+        left.thenRun(line.take(names, work));
     }
 }

@@ -60,7 +60,7 @@ final class Room implements CutOff.Listener {
     }
 
     private boolean lacksShard0() {
-        return apiThread.front().shardsOutOfReach().contains(0);
+        return !apiThread.front().leaderInReach(0);
     }
 
     /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */

@@ -84,8 +84,9 @@ record SessionContext(
         calls.tasks().session().onceAllRead(() -> refusedNames.keep(read, () -> {}));
     }
 
-    /** Tells all that is new in this state of an order, and then runs the answer about it. */
-    void answer(Order order, Consumer<ReportedOrder> answer) {
+    /** Tells all that is new in this state of an order, and then runs the answer about it. No later request waits for its reader. */
+    void answer(Order order, Runnable stepAside, Consumer<ReportedOrder> answer) {
+        stepAside.run();
         ReportedOrder reported = reporter.answered(order);
         reporter.afterReports(reported, () -> answer.accept(reported));
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
@@ -75,7 +76,8 @@ final class SessionRequests {
                     noted(
                             request,
                             () -> {},
-                            (subject, done) -> new StatusRequest(sessionContext, done).status(status, subject)));
+                            (subject, turn) -> new StatusRequest(sessionContext, turn.done())
+                                    .status(status, subject, turn.stepAside())));
         } else if (request instanceof ApplicationRequest.MassStatus mass) {
             takeListing(request, done -> new StatusRequest(sessionContext, done).massStatus(mass));
         } else if (request instanceof ApplicationRequest.Trades trades) {
@@ -99,11 +101,11 @@ final class SessionRequests {
             named.run();
             entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
         };
-        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, done) -> {
+        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, turn) -> {
             if (reused) {
                 sessionContext.dropRefusedName(key);
             }
-            entry.start(done);
+            entry.start(turn);
         }));
     }
 
@@ -114,17 +116,14 @@ final class SessionRequests {
         ChangeRequest change = received(replace);
         CompletableFuture<Subject> about = trace(replace.target());
         CompletableFuture<ChangeDate> timed = change.timed();
-        Runnable named = names.give(own, about);
-        Runnable answered = sessionContext.checkpoints().began(replace.origin().sequence());
-        requests.takeReplacement(own, about, (subject, turn) -> {
-            Runnable done = () -> {
-                named.run();
-                answered.run();
-                turn.done().run();
-            };
-            timed.thenAccept(
-                    date -> tasks.run(new Replacement(change, replace, date, subject, turn.stepAside(), done)::start));
-        });
+        requests.takeReplacement(
+                own,
+                about,
+                noted(
+                        replace,
+                        names.give(own, about),
+                        (subject, turn) -> timed.thenAccept(
+                                date -> tasks.run(new Replacement(change, replace, date, subject, turn)::start))));
     }
 
     private void startCancel(ApplicationRequest.Cancel cancel) {
@@ -144,7 +143,7 @@ final class SessionRequests {
                 about,
                 refsOf(own),
                 subject -> giveUpEntries(subject.root(), lastEntry),
-                noted(cancel, answered, (subject, done) -> new Cancellation(change, cancel, subject, done).start()));
+                noted(cancel, answered, (subject, turn) -> new Cancellation(change, cancel, subject, turn).start()));
     }
 
     /** Completes once each NewOrderSingle with this name, up to this token, has been entered or rejected. */
@@ -175,14 +174,13 @@ final class SessionRequests {
     }
 
     /** The checkpoint stays behind the request until the work has finished. */
-    private BiConsumer<Subject, Runnable> noted(
-            ApplicationRequest request, Runnable afterwards, BiConsumer<Subject, Runnable> work) {
+    private BiConsumer<Subject, Turn> noted(
+            ApplicationRequest request, Runnable afterwards, BiConsumer<Subject, Turn> work) {
         Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
-        return (subject, done) -> work.accept(subject, () -> {
+        return (subject, turn) -> work.accept(subject, turn.andOnceDone(() -> {
             afterwards.run();
             answered.run();
-            done.run();
-        });
+        }));
     }
 
     private void takeListing(ApplicationRequest request, Consumer<Runnable> work) {

@@ -21,12 +21,12 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
     private static final int FOR_ALL_ORDERS = 7;
     private static final int MATCHED_TRADES = 1;
 
-    void status(ApplicationRequest.Status request, Subject subject) {
+    void status(ApplicationRequest.Status request, Subject subject, Runnable stepAside) {
         sessionContext
                 .calls()
                 .call(
                         () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
-                        order -> sessionContext.answer(order, reported -> {
+                        order -> sessionContext.answer(order, stepAside, reported -> {
                             sessionContext
                                     .answers()
                                     .status(reported, request.origin().id(), reference(request));

@@ -196,7 +196,7 @@ final class TradingSession implements Front.StreamListener {
     }
 
     private boolean lacksShard0() {
-        return sessionContext.front().shardsOutOfReach().contains(0);
+        return !sessionContext.front().leaderInReach(0);
     }
 
     private void pauseInputWhileBusy() {

@@ -289,6 +289,30 @@ class FixRecoveryTest {
                 .contains(answer);
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "H, 11=long|55=RAIN|54=1",
+        "G, 11=x|41=long|55=RAIN|54=2|38=9000|40=2|44=0.5|59=1",
+        "D, 97=Y|11=long|55=RAIN|54=1|38=8100|40=2|44=0.5|59=1"
+    })
+    void anAnswerThatWaitsForItsReaderHoldsUpNoLaterChange(String type, String fields) {
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, 8_100, 5_000, TimeInForce.GTC, 0));
+        cluster.route("long", "alder", 5_000, 8_100);
+        for (int i = 0; i < 8_000; i++) {
+            cluster.report("long", ChildState.WORKING, 1, 0);
+        }
+        RawTrader alice = bench.connect("alice");
+        alice.stopReading(true);
+        alice.send("A", "98=0|108=30|141=Y|554=alice-key");
+        alice.send(type, fields);
+
+        alice.send("G", "11=less|41=long|55=RAIN|54=1|38=8010|40=2|44=0.5|59=1");
+        alice.send("F", "11=c|41=long|55=RAIN|54=1");
+
+        assertThat(cluster.named("long").amendmentCount()).isEqualTo(1);
+        assertThat(cluster.named("long").timeline().cancelId()).isEqualTo("c");
+    }
+
     @Test
     void aLongListWaitsForATraderWhoIsNotReading() {
         for (int i = 0; i < 12_000; i++) {

@@ -75,6 +75,7 @@ final class LedgerFront implements Front {
     boolean cutOff;
     boolean othersReachShard0;
     List<Integer> outOfReach = List.of();
+    List<Integer> leaderless = List.of();
     boolean down;
     /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
     String secondShard = "";
@@ -473,6 +474,11 @@ final class LedgerFront implements Front {
         CompletableFuture<Boolean> answer = new CompletableFuture<>();
         loop.schedule(TimeUnit.SECONDS.toNanos(1), () -> answer.complete(othersReachShard0));
         return answer;
+    }
+
+    @Override
+    public boolean leaderInReach(int shard) {
+        return !outOfReach.contains(shard) && !leaderless.contains(shard);
     }
 
     @Override

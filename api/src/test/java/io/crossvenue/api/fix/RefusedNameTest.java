@@ -240,6 +240,26 @@ class RefusedNameTest extends OneOrderFixture {
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 39=2", "false, 39=6"})
+    void soDoesOneThatCameTooLateOrBehindAnother(boolean filled, String status) {
+        alice.send("D", "11=a|" + BUY_100);
+        if (filled) {
+            cluster.fill("a", "alder", 5_000, 100, 0);
+        } else {
+            cluster.route("a", "alder", 5_000, 100);
+            alice.send("F", "11=first|41=a|55=RAIN|54=1");
+        }
+        alice.send("F", "11=c|41=a|55=RAIN|54=1");
+        assertThat(alice.heard(35, 11)).endsWith("35=9 11=c");
+        alice = bench.logOn("alice");
+        alice.take();
+
+        alice.send("H", "11=c|55=RAIN|54=1");
+
+        assertThat(alice.heard(39)).containsExactly(status);
+    }
+
     @Test
     void aHeldOrderDoesNotOutliveACancelThatNamesItByARefusedReplacement() {
         String held = RawTrader.frame(alice.body("D", "11=a|" + BUY_100));

@@ -482,14 +482,16 @@ class RequestOrderTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"D", "G"})
-    void aSessionThatFillsUpWhileShard0IsDownGoesOnOnTheOthersUntilItCanBeReplaced(String type) {
+    @CsvSource({"D, false", "G, false", "D, true", "G, true"})
+    void aSessionThatFillsUpWhileShard0IsDownGoesOnOnTheOthersUntilItCanBeReplaced(
+            String type, boolean majorityLinked) {
         alice = bench.connect("alice");
         alice.send("A", "98=0|108=30|554=alice-key");
         enterAndReplace();
         alice.send("D", "11=snow|" + BUY_100.replace("RAIN", "SNOW"));
         cluster.secondShard = "SNOW";
-        cluster.outOfReach = List.of(0);
+        cluster.outOfReach = majorityLinked ? List.of() : List.of(0);
+        cluster.leaderless = List.of(0);
         cluster.sessionsDown = true;
         for (int n = 0; n < TradingSession.REQUESTS_MAX + 10; n++) {
             alice.queue(type, replace("n" + n, "41=a", 50));
@@ -502,8 +504,33 @@ class RequestOrderTest extends OneOrderFixture {
         assertThat(alice.heard(11, 150)).containsExactly("11=less 150=5", "11=x 150=4");
 
         cluster.outOfReach = List.of();
+        cluster.leaderless = List.of();
         bench.pass(2);
         assertThat(alice.heard(35)).endsWith("35=5");
+    }
+
+    @Test
+    void cancelsThatWereAnsweredAheadOfAReplacementTakeUpNoRoom() {
+        enterAndReplace();
+        alice.send("D", "11=snow|" + BUY_100.replace("RAIN", "SNOW"));
+        cluster.holdNextChange();
+        alice.send("G", replace("g1", "41=g0", 50));
+        cluster.down = true;
+        for (int n = 1; n < TradingSession.REQUESTS_AND_CANCELS_MAX; n++) {
+            alice.queue("F", "11=y" + n + "|41=a|55=RAIN|54=1");
+        }
+        bench.pass(2);
+        assertThat(alice.heard(35, 380))
+                .filteredOn("35=j 380=4"::equals)
+                .hasSize(TradingSession.REQUESTS_AND_CANCELS_MAX - 1);
+        cluster.down = false;
+
+        alice.send("F", "11=x|41=snow|55=SNOW|54=1");
+        alice.send("G", replace("g2", "41=g1", 10));
+        assertThat(alice.heard(11, 150)).containsExactly("11=x 150=4");
+
+        cluster.release();
+        assertThat(alice.heard(11, 150)).containsExactly("11=g1 150=5", "11=g2 150=5");
     }
 
     /** With its numbers going on, and without closing the old connection. */

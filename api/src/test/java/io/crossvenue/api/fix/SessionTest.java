@@ -103,6 +103,17 @@ class SessionTest {
     }
 
     @Test
+    void aSessionIsKeptWhileAnotherShardIsAwayAndShard0HasItsReplicasButNoLeader() {
+        RawTrader kept = bench.logOn("bob");
+        bench.cluster.outOfReach = List.of(2);
+        bench.cluster.leaderless = List.of(0);
+
+        bench.pass(15);
+
+        assertThat(kept.closed).isFalse();
+    }
+
+    @Test
     void theyAlsoStayIfAnotherShardWasLostFirst() {
         RawTrader alice = bench.logOn("alice");
         bench.cluster.outOfReach = List.of(2);

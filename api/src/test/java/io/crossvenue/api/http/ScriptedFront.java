@@ -275,6 +275,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public boolean leaderInReach(int shard) {
+        return !outOfReach.contains(shard);
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return ready;
     }

@@ -314,6 +314,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public boolean leaderInReach(int shard) {
+        return shards.get(shard).links.hearsLeader();
+    }
+
+    @Override
     public boolean anyLeaderInReach() {
         return shards.stream().anyMatch(shard -> shard.links.hearsLeader());
     }

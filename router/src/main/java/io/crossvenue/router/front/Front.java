@@ -178,6 +178,8 @@ public interface Front {
 
     boolean anyLeaderInReach();
 
+    boolean leaderInReach(int shard);
+
     /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
     List<Integer> shardsOutOfReach();
 
