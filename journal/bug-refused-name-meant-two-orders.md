@@ -15,9 +15,9 @@ A replacement that would raise the size or widen the limit is refused, with the 
 
 **Not chosen.** Saving only order ids would lose the names that are refused for want of a leader, since their orders cannot be looked up just then. Dropping the name for every order that gets reason 4 would send each flood to shard 0.
 
-**What stays.** A cancel, or a replacement that asks for less, can still reach the old order if the new one is not saved and no router knew that it took the name. Besides the marked cases, that is so after a Reject (3) or a full session's refusal
+**What stays.** A cancel, or a replacement that asks for less, can still reach the old order if the new one is not saved and no router knew that it took the name. Besides that file's cases, that is so after a Reject (3) or a full session's refusal
 of the new order, and after reason 4 in a later session. A name that was refused while no leader could trace it follows its OrigClOrdID to a new order that takes that later.
-In the session that refused it, a name still serves every replacement until that session sees it reused, since a quoter's chain depends on it. A new `b` that another engine sent, and that is held up, is not seen.
+In the session that refused it, a name still serves every replacement until that session sees it reused, since a quoter's chain depends on it. A new `b` that another engine sent, and that is held up, is not seen. Each has a marked test.
 
 **Cost.** A commit on shard 0 after OrdStatus 8 for an order. One API thread's share it, and the answer does not wait. After a failover, a replacement that names a refused one and asks for more must be sent again.
 

@@ -188,6 +188,48 @@ class ReusedNameTest extends OneOrderFixture {
         assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "Shard 0 does not hear of an order that gets no OrdStatus",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelSparesTheOldOrderIfTheNewOneWasNotSaved() {
+        refuse("b", "a");
+        alice.send("D", ORDER_B + "|1=");
+        assertThat(alice.heard(35)).containsExactly("35=3");
+
+        cancel(bench.logOn("alice"), "b");
+
+        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No leader could say what the name meant when it was used",
+            withExceptions = MultipleFailuresError.class)
+    void aCancelSparesANewOrderThatTookANameInItsChainLater() {
+        refuse("b", "a");
+        refuseUntraced("d", "b");
+        alice.send("D", ORDER_B);
+
+        cancel(bench.logOn("alice"), "d");
+
+        assertSoftly(softly -> softly.assertThat(cluster.named("b").isFinal()).isFalse());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It looks like a quoter's next replacement of the old order",
+            withExceptions = MultipleFailuresError.class)
+    void aReplacementInTheRefusalsSessionSparesTheOldOrderIfAnotherEngineSentTheNewOne() {
+        refuse("b", "a");
+        cluster.holdNextChange();
+        secondEngine().send("D", ORDER_B);
+
+        alice.send("G", replace("e", "41=b", 500));
+
+        assertSoftly(softly -> softly.assertThat(size()).isEqualTo(200));
+    }
+
     private void refuse(String id, String order) {
         alice.send("G", replace(id, "41=" + order, 500).replace("54=1", "54=2"));
         assertThat(alice.heard(35, 11)).endsWith("35=9 11=" + id);
