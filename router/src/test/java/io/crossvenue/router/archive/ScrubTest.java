@@ -4,6 +4,7 @@ import static io.crossvenue.router.archive.Finished.packed;
 import static io.crossvenue.router.archive.Finished.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Tables;
@@ -20,6 +21,8 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Damage in the middle of an archive's files, where opening does not look. */
 class ScrubTest {
@@ -74,7 +77,7 @@ class ScrubTest {
     @Test
     void aReplicaFindsDamageThatNobodyReadsAndCopiesItsArchiveOnceAllOthersHaveIt() {
         Archives cluster = new Archives(1, 3);
-        Archives.Node sick = damageFirst(cluster);
+        Archives.Node sick = damage(cluster, 0);
         Archives.Node late = cluster.nodes.get(2);
         cluster.nodes.subList(0, 2).forEach(node -> node.add(range(1, 30)));
         cluster.runFor(60);
@@ -92,16 +95,28 @@ class ScrubTest {
     }
 
     @Test
+    @ExpectedToFail(value = "A damaged archive is given up whole", withExceptions = MultipleFailuresError.class)
+    void damageInEveryArchiveLeavesOneToCopyFrom() {
+        Archives cluster = new Archives(1, 3);
+        for (int replica = 0; replica < 3; replica++) {
+            damage(cluster, replica).add(range(1, 30));
+        }
+        cluster.runFor(60);
+
+        assertSoftly(promise -> promise.assertThat(halts).hasSizeLessThan(3));
+    }
+
+    @Test
     void aLoneReplicaIsNotStoppedForDamageThatNobodyReads() {
         Archives alone = new Archives(1, 1);
-        damageFirst(alone).add(range(1, 30));
+        damage(alone, 0).add(range(1, 30));
         alone.runFor(60);
         assertThat(halts).isEmpty();
     }
 
-    private Archives.Node damageFirst(Archives cluster) {
+    private Archives.Node damage(Archives cluster, int replica) {
         cluster.world.onHalt(halts::add);
-        Archives.Node node = cluster.nodes.get(0);
+        Archives.Node node = cluster.nodes.get(replica);
         node.wrap = tables -> (Tables) Proxy.newProxyInstance(
                 Tables.class.getClassLoader(), new Class<?>[] {Tables.class}, (proxy, method, arguments) -> {
                     if (method.getName().equals("verifyNextFile")) {
