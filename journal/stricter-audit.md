@@ -43,13 +43,11 @@ Each of these was traced in a seed before the rule changed.
 ## Still looser than the promise
 The price check sees only `ioc` orders, the best level of eight contracts, and venues that the order never tried. On FIX, fees after a correction are not compared.
 
-## Two fresh seeds that the checks got wrong
+## Two fresh seeds that failed
 
 Of campaign seeds 8200001 to 8200900 at `36cdf03d`, 898 passed.
 
 | Seed | Violation | What the records show | Now |
 |---|---|---|---|
 | 8200518 | `repeat-not-recognised`, `orphan` | The simulator lowered the retention to 2 s, and a trader's repeat with no `enterBy` then came for an order that had ended over 3 s before. Such a repeat is a new order. | Traders send no late repeat once the retention is short. `ShortRetention` sends its own, and judges them by their age. |
-| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, at a rate of 0.010258, rounded to the nearest cent. The check looked for the worst fee among fills of up to 16, and it is at 20. | It looks among fills of up to 1,000. |
-
-In the second, five children of 19 or fewer would have kept the limit. The planner does not take a level in such bites, and the manual now says so: wherever a fee rounds down, the best split would otherwise be one child for each contract.
+| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, and five children of 19 or fewer would have kept its limit. | The check was right, and [the router is mended](bug-level-taken-whole-or-not-at-all.md). |

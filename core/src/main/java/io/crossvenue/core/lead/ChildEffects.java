@@ -107,7 +107,13 @@ final class ChildEffects {
             case FILLED -> book.sizeOf(ours);
             default -> 0;
         };
-        markLeft(book, ours, size, when, shown);
+        // After a reduction that was never confirmed, the venue may have had less.
+        markLeft(
+                book,
+                ours,
+                size,
+                when,
+                shown && child.intent().leastSize() == child.intent().size());
     }
 
     /**

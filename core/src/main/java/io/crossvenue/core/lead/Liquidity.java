@@ -255,7 +255,7 @@ final class Liquidity {
         return offers;
     }
 
-    /** What the books whose feeds have just broken had for the order. It is all in doubt. */
+    /** What the books whose feeds have just broken had for the order, behind the desk's own orders too. It is all in doubt. */
     List<Offer> staleOffers(Order order, long wanted, long waitNs) {
         Terms terms = order.terms();
         Side taker = terms.yesSide();
@@ -268,7 +268,7 @@ final class Liquidity {
                             rules(book),
                             terms,
                             wanted,
-                            own(book).takingReach(taker),
+                            anyPrice(taker),
                             (price, shown) -> own(book).freeSize(taker, price, shown))
                     : null;
             if (offer != null) {

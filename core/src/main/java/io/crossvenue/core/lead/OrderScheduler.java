@@ -52,14 +52,13 @@ final class OrderScheduler {
      * another order holds size that it may yet give up, or a feed that had size has just broken.
      */
     boolean hasSizeToAwait(Order order, OrderWork work) {
-        Predicate<Book> awaited = book -> liquidity.expected(book) && mayTake(order, work, book);
+        Predicate<Book> awaited = book -> liquidity.expected(book)
+                && mayTake(order, work, book)
+                && liquidity.offerBehindOwn(book, order.terms(), order.free(), null) != null;
         Predicate<Book> held = book -> liquidity.heldByOthers(book, order)
                 && (liquidity.ready(book) || liquidity.expected(book))
                 && mayTake(order, work, book);
-        return !liquidity
-                        .offers(order.key().contract(), order.terms(), order.free(), awaited, null)
-                        .isEmpty()
-                || liquidity.books(order).stream().anyMatch(held)
+        return liquidity.books(order).stream().anyMatch(awaited.or(held))
                 || !liquidity.staleOffers(order, order.free(), Long.MAX_VALUE).isEmpty();
     }
 

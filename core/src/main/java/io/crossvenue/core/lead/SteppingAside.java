@@ -212,7 +212,7 @@ final class SteppingAside {
         }
         work.waits.removeIf(wait -> {
             boolean late = !wait.children.isEmpty() && time.nowNs() - wait.untilNs >= 0;
-            if (late && order.terms().immediate()) {
+            if (late) {
                 work.waitedInVain.add(wait);
             }
             if (!all && !late && !wait.children.isEmpty()) {

@@ -22,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param levels best first, in prices of the order's outcome; never empty
  */
 public record Offer(Book book, ListingRules rules, List<Level> levels) {
+    /** A fee that rounds down may admit only part of a level. Smaller bites than this would cost a child for every few contracts. */
+    private static final long BITE_MIN = 16;
 
     /** How much of a displayed level is neither the desk's own nor claimed. */
     public interface FreeSize {
@@ -50,10 +52,10 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted) - total;
             long size = Math.min(wanted - total, free.of(yesPrice, ladder.size(rank)));
-            // A fee that rounds down may admit a contract or two. Taking a level in such bites costs a child for each.
-            if (room <= 0 || room < size) {
+            if (room <= 0 || room < Math.min(size, BITE_MIN)) {
                 break;
             }
+            size = Math.min(size, room);
             if (size > 0) {
                 levels.add(level(book, rules, terms.outcome(), terms.side(), yesPrice, size));
                 total += size;

@@ -9,6 +9,7 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -78,6 +79,39 @@ class LateSteppingAsideTest {
 
         assertThat(shard.b.cancels).contains(colleague);
         assertThat(takersOn(shard.a)).containsExactly(1_000L);
+    }
+
+    @Test
+    void soItIsForAnOrderThatExpiresSoon() {
+        shard.b.asks(5_200, 1_000);
+        shard.a.asks(5_900, 1_000);
+
+        shard.submit(
+                new Terms(Side.BUY, Outcome.YES, 1_000, 6_000, TimeInForce.GTD, shard.time.wallMicros() + 600_000));
+        shard.waitMillis(320);
+
+        assertThat(shard.b.cancels).contains(colleague);
+        assertThat(takersOn(shard.a)).containsExactly(1_000L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5_900, 9_000})
+    void sizeBehindTheColleagueIsAwaitedWhileItsFeedIsBroken(int otherPrice) {
+        shard.b.asks(5_200, 1_000);
+        shard.a.asks(otherPrice, 1_000);
+        shard.b.feedCatchesUp();
+        shard.market.feed("B").broke();
+
+        shard.submit(terms(Side.BUY, 1_000, 6_000, TimeInForce.IOC));
+        restFor(500);
+        shard.market.feed("B").reset(0, Book.State.OPEN);
+        shard.b.asks(5_000, 1);
+        shard.b.asks(5_200, 1_000);
+        shard.b.feedCatchesUp();
+        confirmCancelsFor(100);
+
+        assertThat(takersOn(shard.a)).isEmpty();
+        assertThat(takersOn(shard.b)).containsExactly(1_000L);
     }
 
     @Test

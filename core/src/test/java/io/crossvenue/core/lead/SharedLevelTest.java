@@ -260,6 +260,27 @@ class SharedLevelTest {
         assertThat(pricesOf(buy)).containsExactly(5_000);
     }
 
+    @Test
+    void norDoesOneThatWasNeverConfirmedOnceItsChildIsCancelled() {
+        long colleague = sellOnAVenueThatReduces();
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.waitMillis(10);
+        shard.amend(colleague, new Amendment("less", 10, 0));
+        shard.a.asks(5_000, 110);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(10);
+        shard.cancel(colleague);
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        long buy = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(5);
+        shard.a.asks(5_000, 100);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(buy)).containsExactly(5_000);
+    }
+
     private long sellOnAVenueThatReduces() {
         shard.a.guarantees = Guarantees.ALL.withReduce(true);
         shard.b.asks(5_200, 100);

@@ -18,7 +18,6 @@ public final class StandingPrices implements BookSide.Watcher {
     private static final long STOOD_MIN_MICROS = 100_000;
     private static final int CENT = Books.DOLLAR / 100;
     private static final int SMALL_FILL_MAX = 16;
-    /** Rounding to the nearest cent can first go up at a fill of hundreds. */
     private static final int ROUNDED_FILL_MAX = 1_000;
 
     private static final int LARGE_FILL = 100_000;
