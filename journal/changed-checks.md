@@ -229,5 +229,4 @@ On real processes, a venue bid 0.82 for 444, with a quadratic fee of 0.0695 roun
 Five sales of 19 or fewer with that limit then all filled, and so did the sale of 83 with a limit of 0.8094. The planner has long [taken a level whole or not at all](routing-tactics.md#nibbling).
 But the manual of 0.3.0 allowed that only where one contract would break the limit. Its sentence on bites came with the looser check, and is a weaker promise.
 
-The strict check fails that seed, so it has not been put back. An order that is too small for the worse fill is now judged as before, and a larger one is still excused.
-The wider search also slowed the venues: 25 ms for sixteen prices in a separate measurement, against 0.2 ms, and a venue records them every second. It is now made once for each price and fee.
+The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f.

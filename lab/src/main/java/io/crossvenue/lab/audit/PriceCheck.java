@@ -40,15 +40,10 @@ final class PriceCheck {
 
     private record Side(String venue, String contract, boolean bid) {}
 
-    /** Its fees are for each contract: of a large fill, of the small one that is rounded worst, and of a worse one from some size. */
-    private record Standing(long from, long price, long size, long fee, long worstFee, long worseFrom, long worseFee) {
+    /** Its fees are for each contract: of a large fill, and of the small one that is rounded worst. */
+    private record Standing(long from, long price, long size, long fee, long worstFee) {
         Standing withSize(long other) {
-            return new Standing(from, price, other, fee, worstFee, worseFrom, worseFee);
-        }
-
-        /** A smaller order can have no such fill. A larger one is excused, though smaller children would keep its limit. */
-        long worstFeeFor(long orderSize) {
-            return orderSize < worseFrom ? worstFee : worseFee;
+            return new Standing(from, price, other, fee, worstFee);
         }
     }
 
@@ -73,9 +68,7 @@ final class PriceCheck {
                                 best.money("price"),
                                 best.whole("size", 1),
                                 best.money("fee"),
-                                best.money("worstFee"),
-                                best.wholeOr("worseFrom", Long.MAX_VALUE),
-                                best.moneyOr("worseFee", 0)));
+                                best.money("worstFee")));
     }
 
     void add(Parent parent) {
@@ -188,7 +181,7 @@ final class PriceCheck {
     /** What the order would have gained by taking it. A contract that it left unfilled is a loss, even at its very limit. */
     private static long loss(Parent parent, Line submit, Standing best) {
         long withinLimit = submit.buy ? submit.price - best.price : best.price - submit.price;
-        if (best.size == 0 || withinLimit < best.worstFeeFor(submit.size)) {
+        if (best.size == 0 || withinLimit < best.worstFee) {
             return 0;
         }
         if (parent.filled() < submit.size) {

@@ -25,7 +25,6 @@ class PriceCheckTest {
                 named(
                         "the offer stood in two parts",
                         offer(offer(pays("0.52"), "0.50", 4_000, 5_005), "0.50", 5_005, 6_000)),
-                named("only a fill larger than the order would round past its limit", roundsWorseFrom(101)),
                 named("a colleague rested behind the offer", colleagueOffers("0.51")),
                 named("a colleague took only part of the offer", colleagueTakes(60, 4_950, 4_953)),
                 named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
@@ -44,7 +43,6 @@ class PriceCheckTest {
         return Stream.of(
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
-                named("a fill of the whole order would round past its limit", roundsWorseFrom(100)),
                 named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
                 named("the offer went", offer(pays("0.52"), "0.50", 4_000, 5_005)),
                 named(
@@ -105,12 +103,6 @@ class PriceCheckTest {
     private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
         String keys = "'contract':'C0','side':'sell','price':'%s','size':100,'fee':'0.01','worstFee':'0.01','from':%d";
         return records.line("venues/birch.jsonl", untilMs, "best", keys.formatted(price, fromMs * 1_000));
-    }
-
-    private static RunRecords roundsWorseFrom(int size) {
-        String keys = "'contract':'C0','side':'sell','price':'0.52','size':500,'fee':'0.01','worstFee':'0.01','from':0";
-        return unfilled(IOC)
-                .line("venues/birch.jsonl", 6_000, "best", keys + ",'worseFee':'0.0101','worseFrom':" + size);
     }
 
     private static RunRecords colleagueOffers(String price) {

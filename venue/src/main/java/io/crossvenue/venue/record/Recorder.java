@@ -94,12 +94,7 @@ public final class Recorder {
             json.writeStringField("price", RecordFormat.dollars(best.price(), 4));
             json.writeNumberField("size", best.size());
             json.writeStringField("fee", RecordFormat.dollars(best.feeMicros(), 6));
-            StandingPrices.WorstFees worst = best.worstFees();
-            json.writeStringField("worstFee", RecordFormat.dollars(worst.smallMicros(), 6));
-            if (worst.worseFrom() > 0) {
-                json.writeNumberField("worseFrom", worst.worseFrom());
-                json.writeStringField("worseFee", RecordFormat.dollars(worst.worseMicros(), 6));
-            }
+            json.writeStringField("worstFee", RecordFormat.dollars(best.worstFeeMicros(), 6));
             json.writeNumberField("from", best.fromMicros());
         });
     }

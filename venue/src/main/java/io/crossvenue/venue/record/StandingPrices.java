@@ -6,8 +6,6 @@ import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.config.Fee;
 import io.crossvenue.venue.runtime.Context;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.Map;
 
 /**
  * Records how long each best price stood, so that the audit can tell what an order could have had. Only the busiest
@@ -18,35 +16,21 @@ public final class StandingPrices implements BookSide.Watcher {
     private static final long STOOD_MIN_MICROS = 100_000;
     private static final int CENT = Books.DOLLAR / 100;
     private static final int SMALL_FILL_MAX = 16;
-    private static final int ROUNDED_FILL_MAX = 1_000;
-
     private static final int LARGE_FILL = 100_000;
 
     private final Context context;
     private final Books books;
     private final Recorder recorder;
     private final Best[] sides;
-    /** Working them out for each line would stall the venue, and a run would take that for the router's time. */
-    private final Map<Level, WorstFees> worstFees = new HashMap<>();
 
     /**
      * A price that has stood from that time until now, with at least this size.
      *
      * @param feeMicros a taker's for each contract of a large fill
+     * @param worstFeeMicros the same, for the small fill that is rounded worst
      */
     record Stood(
-            String symbol, boolean bid, int price, long size, long feeMicros, WorstFees worstFees, long fromMicros) {}
-
-    /**
-     * A taker's fees for each contract.
-     *
-     * @param smallMicros of the small fill that is rounded worst
-     * @param worseFrom the size of the first larger fill that is rounded worse, or 0
-     * @param worseMicros of the one that is rounded worst of all
-     */
-    record WorstFees(long smallMicros, int worseFrom, long worseMicros) {}
-
-    private record Level(Fee usual, Listings.Terms terms, int price, boolean bid) {}
+            String symbol, boolean bid, int price, long size, long feeMicros, long worstFeeMicros, long fromMicros) {}
 
     /** An empty side has the price 0. */
     private static final class Best {
@@ -94,29 +78,15 @@ public final class StandingPrices implements BookSide.Watcher {
         }
     }
 
-    private static WorstFees worstFees(Level level) {
-        // A child may fill at a better price, where the fee can round up.
-        int better = Math.max(1, Math.min(Books.DOLLAR - 1, level.price + (level.bid ? CENT : -CENT)));
-        long small = 0;
-        long worst = 0;
-        int worseFrom = 0;
-        for (int size = 1; size <= ROUNDED_FILL_MAX; size++) {
-            long fee = Math.max(feeMicros(level, level.price, size), feeMicros(level, better, size));
-            worst = Math.max(worst, (fee + size - 1) / size);
-            if (size <= SMALL_FILL_MAX) {
-                small = worst;
-            } else if (worseFrom == 0 && worst > small) {
-                worseFrom = size;
-            }
-        }
-        return new WorstFees(small, worseFrom, worst);
-    }
-
     /** The desk knows the venue's schedule, and holds a child to that as well as to its listing's. */
-    private static long feeMicros(Level level, int price, int size) {
-        return Math.max(
-                level.usual.chargeMicros(price, size, false),
-                level.terms.chargeMicros(level.usual, price, size, false));
+    private long worstFee(Listings.Terms terms, int price) {
+        Fee usual = context.settings().fee();
+        long worst = 0;
+        for (int size = 1; size <= SMALL_FILL_MAX; size++) {
+            long fee = Math.max(usual.chargeMicros(price, size, false), terms.chargeMicros(usual, price, size, false));
+            worst = Math.max(worst, (fee + size - 1) / size);
+        }
+        return worst;
     }
 
     private void record(int index) {
@@ -129,13 +99,16 @@ public final class StandingPrices implements BookSide.Watcher {
         Fee usual = context.settings().fee();
         Listings.Terms terms = books.listings().of(contract);
         boolean bid = index % 2 == 0;
+        // A child may fill at a better price, where the fee can round up.
+        int better = Math.max(1, Math.min(Books.DOLLAR - 1, best.price + (bid ? CENT : -CENT)));
+        long worstFee = Math.max(worstFee(terms, best.price), worstFee(terms, better));
         recorder.best(new Stood(
                 context.config().contractName(contract),
                 bid,
                 best.price,
                 best.leastSize,
                 terms.chargeMicros(usual, best.price, LARGE_FILL, false) / LARGE_FILL,
-                worstFees.computeIfAbsent(new Level(usual, terms, best.price, bid), StandingPrices::worstFees),
+                worstFee,
                 best.recordedUntilMicros));
         best.recordedUntilMicros = now;
         best.leastSize = best.size;
