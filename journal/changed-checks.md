@@ -213,7 +213,7 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 
 | Check | What had changed | Verdict |
 |---|---|---|
-| `price-passed-over` | It sought the worst fee among fills of up to 1,000, for 16. | Weaker, and it hides a shortfall of the router: see below. |
+| `price-passed-over` | It sought the worst fee among fills of up to 1,000, for 16. | Weaker: it hid a shortfall of the router. Both are mended: see below. |
 | `TraderHabits.repeatLater` | No late repeat goes once the retention is short. | Right. In seed 8200518 at 36cdf03d, both repeats came over 3.2 s after their orders had ended, with a retention of 1,988 ms. `ShortRetention` repeats only orders that have an `enterBy`. |
 | `MoveTest`, two histories | The added routers must now stop, where they had to stay ready. | Different by design, at a [cost](bug-added-routers-undo-a-restore.md). But it had lost the case of a restored side that took no order, and bounded the entries only from below. Both are mended. |
 | `DeskHistoryTest`, and `ForgottenKeysTest`, which is deleted | A wider mark replaces the reading of `first-desk`. | Different by design. It had lost the check that a held key of a forgotten upload is still taken, which is back. Only `DeskCsv` enforces the mark, so no test has a running cluster refuse such a key. |
@@ -226,7 +226,8 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 
 ### The price check was right about seed 8200585
 On real processes, a venue bid 0.82 for 444, with a quadratic fee of 0.0695 rounded to the nearest cent. An `ioc` sale of 83 with a limit of 0.8097 filled nothing, in both runs.
-Five sales of 19 or fewer with that limit then all filled, and so did the sale of 83 with a limit of 0.8094. The planner has long [taken a level whole or not at all](routing-tactics.md#nibbling).
-But the manual of 0.3.0 allowed that only where one contract would break the limit. Its sentence on bites came with the looser check, and is a weaker promise.
+Five sales of 19 or fewer with that limit then all filled, and so did the sale of 83 with a limit of 0.8094. The planner had long [taken a level whole or not at all](routing-tactics.md#nibbling).
+But the manual of 0.3.0 allowed that only where one contract would break the limit. A sentence that excused it came with the looser check.
 
-The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f.
+The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f. At 48b7dae6 the sale of 83 filled whole, in one run.
+Bites of under 16 are a known issue, which the check does not see. `PlannerTest` compares splits only for orders of up to 14, so it meets no bite.
