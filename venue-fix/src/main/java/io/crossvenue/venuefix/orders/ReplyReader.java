@@ -58,7 +58,7 @@ final class ReplyReader {
                 in.text(Tag.CL_ORD_ID),
                 in.micros(Tag.TRANSACT_TIME),
                 state,
-                in.number(Tag.CUM_QTY, 0, SIZE_MAX),
+                Figures.filled(in),
                 trade,
                 ReasonCodes.read(in, reasonTag(state)));
     }
@@ -83,7 +83,8 @@ final class ReplyReader {
                 queryId,
                 in.micros(Tag.LAST_UPDATE_TIME),
                 reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
-                in.number(Tag.CUM_QTY, 0, SIZE_MAX),
+                // The router sees no size in a "not found", which it may take as proof.
+                reason == Reason.UNKNOWN_ORDER ? in.number(Tag.CUM_QTY, 0, SIZE_MAX) : Figures.filled(in),
                 trades,
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }

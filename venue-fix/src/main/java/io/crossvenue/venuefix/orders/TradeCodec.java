@@ -44,11 +44,12 @@ final class TradeCodec {
         if (type != FILL && type != PRICE && type != BUST) {
             return null;
         }
+        Figures figures = Figures.read(in, Tag.LAST_PX, Tag.LAST_QTY, Tag.COMMISSION);
         return new Trade(
                 in.text(type == FILL ? Tag.EXEC_ID : Tag.EXEC_REF_ID),
-                Dialect.price(in, Tag.LAST_PX),
-                in.number(Tag.LAST_QTY, 1, ReplyReader.SIZE_MAX),
-                in.decimal(Tag.COMMISSION, Dialect.MONEY_DECIMALS),
+                figures.price(),
+                figures.size(),
+                figures.feeMicros(),
                 Dialect.either(in, Tag.LAST_LIQUIDITY_IND, '1', '2'),
                 in.micros(in.has(Tag.FILL_TIME) ? Tag.FILL_TIME : Tag.TRANSACT_TIME),
                 correction(in, type, Tag.EXEC_ID));
@@ -70,11 +71,12 @@ final class TradeCodec {
 
     /** A venue gives the time and the type in every entry of a group, or in none. */
     static Trade readEntry(FixFields in) {
+        Figures figures = Figures.read(in, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE);
         return new Trade(
                 in.text(Tag.FILL_EXEC_ID),
-                Dialect.price(in, Tag.FILL_PX),
-                in.number(Tag.FILL_QTY, 1, ReplyReader.SIZE_MAX),
-                in.decimal(Tag.FILL_FEE, Dialect.MONEY_DECIMALS),
+                figures.price(),
+                figures.size(),
+                figures.feeMicros(),
                 Dialect.either(in, Tag.FILL_LIQUIDITY_IND, '1', '2'),
                 in.has(Tag.FILL_TIME) ? in.micros(Tag.FILL_TIME) : 0,
                 correction(
@@ -116,10 +118,7 @@ final class TradeCodec {
 
     static Reply.Corrections readPage(FixFields in) {
         List<Reply.Corrected> trades = in.group(Tag.NO_FILLS, Tag.FILL_EXEC_ID).stream()
-                .map(entry -> new Reply.Corrected(
-                        entry.text(Tag.CL_ORD_ID),
-                        entry.number(Tag.CUM_QTY, 0, ReplyReader.SIZE_MAX),
-                        readEntry(entry)))
+                .map(entry -> new Reply.Corrected(entry.text(Tag.CL_ORD_ID), Figures.filled(entry), readEntry(entry)))
                 .toList();
         return new Reply.Corrections(
                 in.text(Tag.TRADE_REQUEST_ID), in.micros(Tag.TRANSACT_TIME), trades, in.number(Tag.PAGE_CURSOR));

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DialectTest {
@@ -103,6 +104,50 @@ class DialectTest {
 
         assertThat(line.replies)
                 .hasExactlyElementsOfTypes(Reply.QueryRefused.class, Reply.QueryRefused.class, Reply.Status.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "0.5, -10, 0, 10",
+        "0.5, 0, 0, 10",
+        "0.5, 9.5, 0, 10",
+        "0.50001, 10, 0, 10",
+        "999999, 10, 0, 10",
+        "0.5, 10, 100000000000000, 10",
+        "0.5, 10, 0.0000001, 10",
+        "0.5, 10, 0, -10",
+        "0.5, 10, 0, 9.5"
+    })
+    void figuresThatCannotBeReadReachTheRouterAsImpossibleOnes(String price, String size, String fee, String filled) {
+        DialectPair line = DialectPair.loggedOn();
+        String child = "|60=20300101-00:00:00|11=A-1|14=" + filled + "|";
+        String report = "150=F|39=2|17=x|31=%s|32=%s|12=%s|851=2|".formatted(price, size, fee);
+        String entry = "|1362=1|1363=x|1364=%s|1365=%s|20001=%s|1443=2".formatted(price, size, fee);
+        line.desk.deliver(DialectPair.frame("35=8|34=2" + child + report), 1000);
+        line.desk.deliver(DialectPair.frame("35=8|34=3|150=I|39=2|790=7|779=20300101-00:00:00" + entry + child), 1000);
+        line.desk.deliver(DialectPair.frame("35=AQ|34=4|568=list1|20003=1" + entry + child), 1000);
+
+        assertThat(line.desk.closed).isFalse();
+        Reply.Execution reported = (Reply.Execution) line.replies.get(0);
+        Reply.Status answer = (Reply.Status) line.replies.get(1);
+        Reply.Corrected listed =
+                ((Reply.Corrections) line.replies.get(2)).trades().get(0);
+        assertThat(List.of(
+                        Math.min(reported.filled(), reported.trade().size()),
+                        Math.min(answer.filled(), answer.trades().get(0).size()),
+                        Math.min(listed.filled(), listed.trade().size())))
+                .allMatch(least -> least < 0);
+    }
+
+    @Test
+    void aNotFoundWhoseFilledSizeCannotBeReadProvesNothing() {
+        DialectPair line = DialectPair.loggedOn();
+        line.desk.deliver(
+                DialectPair.frame(
+                        "35=8|34=2|11=A-1|60=20300101-00:00:00|150=I|39=8|103=5|14=9.5|790=7|779=20300101-00:00:00|"),
+                1000);
+
+        assertThat(line.replies).isEmpty();
     }
 
     @Test

@@ -1,0 +1,33 @@
+package io.crossvenue.venuefix.orders;
+
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.MalformedException;
+import io.crossvenue.fix.Tag;
+
+/**
+ * A fill's figures. Those that cannot be read become an impossible size, which the router never books and holds against the
+ * venue. Closing the session instead would only let more children out at each logon.
+ */
+record Figures(int price, long size, long feeMicros) {
+    private static final long IMPOSSIBLE_SIZE = -1;
+
+    static Figures read(FixFields in, int priceTag, int sizeTag, int feeTag) {
+        try {
+            return new Figures(
+                    Dialect.price(in, priceTag),
+                    in.number(sizeTag, 1, ReplyReader.SIZE_MAX),
+                    in.decimal(feeTag, Dialect.MONEY_DECIMALS));
+        } catch (MalformedException e) {
+            return new Figures(0, IMPOSSIBLE_SIZE, 0);
+        }
+    }
+
+    /** The child's cumulative size, on the same terms. */
+    static long filled(FixFields in) {
+        try {
+            return in.number(Tag.CUM_QTY, 0, ReplyReader.SIZE_MAX);
+        } catch (MalformedException e) {
+            return IMPOSSIBLE_SIZE;
+        }
+    }
+}
