@@ -58,14 +58,15 @@ final class ChildCancels {
 
     /**
      * A query about the child has just left. If the child can still arrive at any time, no cancel is ever the last that it
-     * needs. One goes with each such query, so stuck children's share of the queries bounds them.
+     * needs. One goes with such a query, but only on stuck children's share of the queries, which so bounds them.
      */
-    void asked(ChildWatch watch) {
+    void asked(ChildWatch watch, boolean ofStuckShare) {
         if (watch.cancelSentNs != ChildWatch.NEVER
                 && !watch.acknowledged
                 && !watch.venueOrder.immediate()
                 && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS
-                && !poller.finality.cannotArrive(watch, Long.MAX_VALUE)) {
+                && !poller.finality.cannotArrive(watch, Long.MAX_VALUE)
+                && (ofStuckShare || poller.scheduler.takeStuckShare())) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
             time.after(0, () -> cancel(watch)); // The scheduler is in the middle of sending.
         }

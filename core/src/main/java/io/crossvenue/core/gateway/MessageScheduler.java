@@ -53,7 +53,7 @@ final class MessageScheduler {
     private final VenueHealth health;
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
-    private final Consumer<ChildWatch> sendQuery;
+    private final QuerySender sendQuery;
     private final Set<ChildWatch> cancels = new LinkedHashSet<>();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
@@ -80,13 +80,18 @@ final class MessageScheduler {
     private long turnStartNs;
     private int sentInTurn;
 
+    interface QuerySender {
+        /** The flag says whether the query was counted against the share of stuck children. */
+        void send(ChildWatch watch, boolean ofStuckShare);
+    }
+
     MessageScheduler(
             Time time,
             VenueTerms venue,
             int shards,
             VenueHealth health,
             Consumer<ChildWatch> sendCancel,
-            Consumer<ChildWatch> sendQuery) {
+            QuerySender sendQuery) {
         this.time = time;
         this.health = health;
         turnStartNs = time.nowNs();
@@ -243,14 +248,14 @@ final class MessageScheduler {
             first(asides.values()).run();
         }
         while (!urgent.isEmpty() && takeQuery(0, now)) {
-            askFirst(urgent);
+            askFirst(urgent, false);
         }
         while (!stuck.isEmpty() && stuckQueries.has(0, now) && takeQuery(0, now)) {
             stuckQueries.take();
-            askFirst(stuck);
+            askFirst(stuck, true);
         }
         while (!sweeps.isEmpty() && takeQuery(KEPT_FROM_SWEEPS, now)) {
-            askFirst(sweeps);
+            askFirst(sweeps, false);
         }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
@@ -268,9 +273,18 @@ final class MessageScheduler {
         }
     }
 
-    private void askFirst(Set<ChildWatch> waiting) {
+    private void askFirst(Set<ChildWatch> waiting, boolean ofStuckShare) {
         asidesTurn = true;
-        sendQuery.accept(first(waiting));
+        sendQuery.send(first(waiting), ofStuckShare);
+    }
+
+    /** Spends one of the stuck children's queries, if they have one left. */
+    boolean takeStuckShare() {
+        boolean room = stuckQueries.has(0, time.nowNs());
+        if (room) {
+            stuckQueries.take();
+        }
+        return room;
     }
 
     /** Spends a query, if one is left that nothing more urgent could need. */

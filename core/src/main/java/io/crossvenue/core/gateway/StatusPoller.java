@@ -308,7 +308,7 @@ final class StatusPoller {
         return nextQueryId++;
     }
 
-    private void sendQuery(ChildWatch watch) {
+    private void sendQuery(ChildWatch watch, boolean ofStuckShare) {
         Invariant.check(watch.boundTo == null, "a query would overtake its child");
         watch.lastQueryNs = time.nowNs();
         watch.firstQueryNs = watch.firstQueryNs == ChildWatch.NEVER ? watch.lastQueryNs : watch.firstQueryNs;
@@ -327,7 +327,7 @@ final class StatusPoller {
             await(watch, askAgainNs(watch));
         }
         watch.asleep = false;
-        cancels.asked(watch);
+        cancels.asked(watch, ofStuckShare);
     }
 
     void query(Inquiry inquiry, VenueConnection connection, long mayHaveFilled) {

@@ -45,6 +45,37 @@ class OneChildsTroubleTest {
                 .containsAll(shard.a.orders.stream().map(VenueOrder::childId).toList());
     }
 
+    @Test
+    void underANewLeaderTooRepeatedCancelsKeepToTheShareOfStuckChildren() {
+        TestShard shard = new TestShard(new VenueTerms("A", Finality.NONE, 100, 50, 0, Fees.FREE), Outcome.YES);
+        shard.b.drop();
+        int answered = 0;
+        for (int i = 0; i < 40; i++) {
+            shard.cancel(shard.buy(TimeInForce.GTC));
+            answered = findsNothing(shard, answered, 200);
+        }
+        assertThat(shard.a.orders).hasSize(40);
+        int before = shard.a.cancels.size();
+
+        shard.newLeader();
+        findsNothing(shard, answered, 400);
+
+        // One for each child at the logon, and a quarter of 50 for each of four seconds and for the burst.
+        assertThat(shard.a.cancels.size() - before).isBetween(41, 40 + 5 * 50 / 4);
+    }
+
+    /** Answers queries for this many hundredths of a second, and returns how many have been answered in all. */
+    private static int findsNothing(TestShard shard, int answeredBefore, int ticks) {
+        int answered = answeredBefore;
+        for (int tick = 0; tick < ticks; tick++) {
+            shard.waitMillis(10);
+            for (; answered < shard.a.queries.size(); answered++) {
+                shard.a.doesNotFind(shard.a.queried.get(answered), shard.a.queries.get(answered), 0);
+            }
+        }
+        return answered;
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void anAnswerRepeatsBookedFillsOnlyIfThatCanShowSomething(boolean listsCorrections) {
