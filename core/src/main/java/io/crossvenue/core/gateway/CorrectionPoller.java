@@ -24,9 +24,14 @@ public final class CorrectionPoller {
     private String requestId = "";
     private long askedAfter;
 
+    /** The latest question whose answer had an impossible entry. */
+    private String spoiledId = "";
+
     /** Takes the pages, and remembers where it is. */
     public interface Reader {
         long cursor();
+
+        boolean quarantined();
 
         /** Runs the task once it has taken in the whole page and moved its cursor, and never if it could not. */
         void read(CorrectionPage page, Runnable done);
@@ -43,8 +48,28 @@ public final class CorrectionPoller {
     }
 
     void received(CorrectionPage page) {
+        read(page, page.reports().isEmpty() ? EVERY_NS : SOON_NS);
+    }
+
+    /**
+     * The page has lost an impossible entry, so it is asked for again. It is passed only if it is still so once an operator
+     * has lifted its quarantine, or one entry could close the venue for good.
+     */
+    void receivedInPart(CorrectionPage page) {
+        if (reader == null || !page.requestId().equals(requestId)) {
+            return;
+        }
+        if (requestId.equals(spoiledId) && !reader.quarantined()) {
+            received(page);
+        } else {
+            spoiledId = requestId;
+            read(new CorrectionPage(requestId, page.atMicros(), page.reports(), askedAfter), EVERY_NS);
+        }
+    }
+
+    private void read(CorrectionPage page, long nextAfterNs) {
         if (reader != null && page.requestId().equals(requestId) && reader.cursor() == askedAfter) {
-            reader.read(page, () -> pollAfter(page.reports().isEmpty() ? EVERY_NS : SOON_NS));
+            reader.read(page, () -> pollAfter(nextAfterNs));
         }
     }
 

@@ -421,8 +421,10 @@ public final class Gateway {
         }
     }
 
-    /** The correction cannot be booked, and the list will not give it again. */
-    public void listedImpossibly(String childId) {
+    /** The page is what is left without its impossible entries, of which one was about this child. */
+    public void listedImpossibly(String childId, CorrectionPage rest) {
+        clock(rest.atMicros());
+        corrections.receivedInPart(rest); // First, since it looks at whether the last quarantine was lifted.
         listener.untrustworthy(venue.name(), childId, "listed a correction with an impossible size, price or fee");
     }
 

@@ -175,6 +175,11 @@ final class CorrectionHandler {
             }
 
             @Override
+            public boolean quarantined() {
+                return !ledger().quarantine(venue).isEmpty();
+            }
+
+            @Override
             public void read(CorrectionPage page, Runnable done) {
                 long from = cursor();
                 bookAll(venue, oneForEachChild(page.reports()), () -> {

@@ -2,6 +2,8 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
@@ -11,6 +13,7 @@ import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -74,15 +77,48 @@ class AdapterFaultsTest {
 
     @Test
     void soIsOneThatListsAnImpossibleCorrection() {
-        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 0.2));
-        routers.trade("first", 100);
-        adapters.get(routers.leader().id).reportsAs =
-                report -> report instanceof VenueReport.Found found ? found.with(-1, found.executions()) : report;
-
-        routers.runFor(20_000);
+        spoilsABust();
 
         assertThat(routers.ask(front -> front.health(0)).alerts())
                 .filteredOn(alert -> alert.text().contains("impossible"))
                 .hasSize(1);
+    }
+
+    @Test
+    void aCorrectionThatWasListedImpossiblyIsBookedOnceTheVenueListsItRightly() {
+        FaultyAdapter adapter = spoilsABust();
+        assertThat(routers.order("first").netFilled()).isEqualTo(100);
+
+        adapter.reportsAs = UnaryOperator.identity();
+        routers.runFor(5_000);
+
+        assertThat(routers.order("first").netFilled()).isZero();
+    }
+
+    @Test
+    void oneThatStaysImpossibleCannotKeepItsVenueQuarantined() {
+        spoilsABust();
+
+        for (int lift = 0; lift < 2; lift++) {
+            routers.ask(front ->
+                    front.change("ops", new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "alder"), false)));
+            routers.runFor(10_000);
+        }
+
+        assertThat(routers.trade("second", 100).children())
+                .extracting(Child::venue)
+                .containsExactly("alder");
+    }
+
+    private FaultyAdapter spoilsABust() {
+        FaultyAdapter adapter = adapters.get(routers.leader().id);
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 0.2));
+        String child = routers.trade("first", 100).children().get(0).id();
+        adapter.reportsAs = report ->
+                report instanceof VenueReport.Found found && found.childId().equals(child)
+                        ? found.with(-1, found.executions())
+                        : report;
+        routers.runFor(20_000);
+        return adapter;
     }
 }

@@ -115,11 +115,14 @@ public final class VenueSession {
         @Override
         public void correctionPage(CorrectionPage page) {
             if (live()) {
+                CorrectionPage possible = new CorrectionPage(
+                        page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor());
                 page.reports().stream()
                         .filter(report -> ReportCheck.vetted(report) instanceof VenueReport.Unclear)
-                        .forEach(report -> gateway.listedImpossibly(report.childId()));
-                gateway.received(new CorrectionPage(
-                        page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor()));
+                        .findFirst()
+                        .ifPresentOrElse(
+                                report -> gateway.listedImpossibly(report.childId(), possible),
+                                () -> gateway.received(possible));
             }
         }
 
