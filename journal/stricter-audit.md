@@ -40,6 +40,13 @@ Each of these was traced in a seed before the rule changed.
 | A venue's limit fell from 3,000 messages a second to 5 | No cancel could get through. |
 | A rebooted replica waited for the third router | It counted that replica as a voter. |
 
+Two more came from seeds 67 and 73 of `BaselineTest`, when a fix to the planner changed their course.
+
+- An order kept a share for a venue where a colleague had to step aside. By the time that it had, another venue was better, so the share went there. The check had blamed the first round for the dearer fills that it made meanwhile.
+  It now leaves out what the order filled at least as well after a colleague's child on that book was cancelled.
+- An order left a level to an earlier order's child, which was on its way. A later order's child arrived 2 ms ahead of that one, and took the level. The check had counted only what the earlier order got.
+  It now also counts what that child missed, as far as the desk took it before the child arrived.
+
 ## Still looser than the promise
 The price check sees only `ioc` orders, the best level of eight contracts, and venues that the order never tried. On FIX, fees after a correction are not compared.
 

@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +39,12 @@ final class PriceCheck {
 
     private final Map<Side, Map<Long, Spans>> ownByPrice = new HashMap<>();
     private final Map<Side, NavigableMap<Long, List<Take>>> taken = new HashMap<>();
+    /** The desk's takers that found less than they came for, by when they ended. */
+    private final Map<Side, NavigableMap<Long, List<Shortfall>>> shortfalls = new HashMap<>();
+
+    /** When the desk's resting children were cancelled. */
+    private final Map<Side, NavigableSet<Long>> cancelled = new HashMap<>();
+
     private final List<Miss> doubtful = new ArrayList<>();
 
     private record Side(String venue, String contract, boolean bid) {}
@@ -48,6 +57,8 @@ final class PriceCheck {
     }
 
     private record Take(long submittedAt, long size) {}
+
+    private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {}
 
     private record Miss(Parent parent, Line submit, Side side, Standing best, long from, long until) {}
 
@@ -96,7 +107,8 @@ final class PriceCheck {
     /** Call it once every order has been added. */
     void check() {
         for (Miss miss : doubtful) {
-            Standing left = miss.best.withSize(Math.max(0, miss.best.size - takenByOthers(miss)));
+            long explained = takenByOthers(miss) + snatchedFromEarlierOrders(miss) + betteredAfterSteppingAside(miss);
+            Standing left = miss.best.withSize(Math.max(0, miss.best.size - explained));
             long loss = loss(miss.parent, miss.submit, left);
             if (loss >= LOSS_MIN_MICROS && !behindOwn(miss)) {
                 violations.add(
@@ -124,6 +136,42 @@ final class PriceCheck {
                 .sum();
     }
 
+    /** An earlier order's child was on its way to the size, and missed it only because a later order's got there first. */
+    private long snatchedFromEarlierOrders(Miss miss) {
+        return within(shortfalls, miss.side, miss.until, miss.until + CLAIM_MICROS)
+                .filter(child -> child.submittedAt < miss.submit.ackedAt
+                        && child.readAt < miss.until
+                        && (miss.side.bid ? child.price <= miss.best.price : child.price >= miss.best.price))
+                .mapToLong(child -> Math.min(
+                        child.size,
+                        within(taken, miss.side, miss.until, child.endedAt + 1)
+                                .filter(take -> take.submittedAt >= miss.submit.ackedAt)
+                                .mapToLong(Take::size)
+                                .sum()))
+                .max()
+                .orElse(0);
+    }
+
+    /** A share waited for a colleague to leave that book, and then found a price that was at least as good. */
+    private long betteredAfterSteppingAside(Miss miss) {
+        Long leftAt = cancelled.getOrDefault(miss.side, new TreeSet<>()).higher(miss.submit.t);
+        long surplus = withinLimit(miss.submit, miss.best) - miss.best.fee;
+        return miss.parent.fills().stream()
+                .filter(fill -> leftAt != null && fill.t > leftAt && miss.submit.surplus(fill) >= surplus * fill.size)
+                .mapToLong(fill -> fill.size)
+                .sum();
+    }
+
+    private static <T> Stream<T> within(
+            Map<Side, NavigableMap<Long, List<T>>> bySide, Side side, long from, long until) {
+        return bySide.getOrDefault(side, new TreeMap<>()).subMap(from, until).values().stream()
+                .flatMap(List::stream);
+    }
+
+    private static long withinLimit(Line submit, Standing best) {
+        return submit.buy ? submit.price - best.price : best.price - submit.price;
+    }
+
     private boolean behindOwn(Miss miss) {
         return ownByPrice.getOrDefault(miss.side, Map.of()).entrySet().stream()
                 .anyMatch(own -> (miss.side.bid ? own.getKey() >= miss.best.price : own.getKey() <= miss.best.price)
@@ -148,6 +196,18 @@ final class PriceCheck {
                     .add(child.order.t, child.done == null ? Spans.FOR_EVER : child.done.t + OWN_LINGERS_MICROS);
         }
         Side opposite = new Side(own.venue, own.contract, !own.bid);
+        Line done = child.done;
+        if (done != null && done.status.equals("cancelled")) {
+            if (!child.order.ioc && bestPrices.containsKey(own)) {
+                cancelled.computeIfAbsent(own, first -> new TreeSet<>()).add(done.t);
+            } else if (child.order.ioc && bestPrices.containsKey(opposite)) {
+                shortfalls
+                        .computeIfAbsent(opposite, first -> new TreeMap<>())
+                        .computeIfAbsent(done.t, first -> new ArrayList<>())
+                        .add(new Shortfall(
+                                submittedAt, child.order.t, done.t, child.order.price, child.size - child.filled));
+            }
+        }
         for (Line fill : child.fills) {
             if (bestPrices.containsKey(opposite) && fill.t <= child.arrivedAt()) {
                 taken.computeIfAbsent(opposite, first -> new TreeMap<>())
@@ -180,7 +240,7 @@ final class PriceCheck {
 
     /** What the order would have gained by taking it. A contract that it left unfilled is a loss, even at its very limit. */
     private static long loss(Parent parent, Line submit, Standing best) {
-        long withinLimit = submit.buy ? submit.price - best.price : best.price - submit.price;
+        long withinLimit = withinLimit(submit, best);
         if (best.size == 0 || withinLimit < best.worstFee) {
             return 0;
         }

@@ -28,6 +28,10 @@ class PriceCheckTest {
                 named("a colleague rested behind the offer", colleagueOffers("0.51")),
                 named("a colleague took only part of the offer", colleagueTakes(60, 4_950, 4_953)),
                 named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
+                named("an earlier order came for only part of what a later one took", snatched(60, 5_008)),
+                named("an earlier order set out for it only afterwards", snatched(100, 5_012)),
+                named("a share did better later, with no colleague to wait for", secondRound(pays("0.52", 50), "0.50")),
+                named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
                         "its venues included birch",
                         offer(unfilled(IOC + ",'venues':'alder,birch'"), "0.50", 4_000, 6_000)));
@@ -51,6 +55,8 @@ class PriceCheckTest {
                 named("a colleague rested ahead of the offer", colleagueOffers("0.50")),
                 named("a colleague took as much as the offer", colleagueTakes(100, 4_950, 4_953)),
                 named("an earlier order came for the offer", colleagueTakes(100, 4_950, 5_023)),
+                named("a later order got there just ahead of an earlier one's child", snatched(100, 5_008)),
+                named("a share did better after a colleague had left", secondRound(colleagueLeaves(), "0.50")),
                 named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
@@ -93,11 +99,42 @@ class PriceCheckTest {
     }
 
     private static RunRecords pays(String price) {
+        return pays(price, 100).report(5_010, "L", "filled", 100);
+    }
+
+    private static RunRecords pays(String price, long size) {
         return submitted(IOC)
-                .child(5_002, "alder", "L-1", 100)
-                .fill(5_003, "alder", "L-1", 100, price, "0")
-                .done(5_003, "alder", "L-1", "filled")
-                .report(5_010, "L", "filled", 100);
+                .child(5_002, "alder", "L-1", size)
+                .fill(5_003, "alder", "L-1", size, price, "0")
+                .done(5_003, "alder", "L-1", "filled");
+    }
+
+    /** Birch offers 50 at 0.50 throughout. */
+    private static RunRecords secondRound(RunRecords firstRound, String price) {
+        String keys = "'contract':'C0','side':'sell','price':'0.50','size':50,'fee':'0.01','worstFee':'0.01','from':0";
+        return firstRound
+                .child(5_007, "alder", "L-2", 50)
+                .fill(5_008, "alder", "L-2", 50, price, "0")
+                .done(5_008, "alder", "L-2", "filled")
+                .report(5_010, "L", "filled", 100)
+                .line("venues/birch.jsonl", 6_000, "best", keys);
+    }
+
+    private static RunRecords colleagueLeaves() {
+        return colleagueRests(pays("0.52", 50), "0.51", 5_005);
+    }
+
+    private static RunRecords snatched(long size, long sentMs) {
+        return colleagueTakes(100, 5_020, 5_023)
+                .order(4_950, "N", size)
+                .venue(
+                        sentMs,
+                        "birch",
+                        "order",
+                        "N-1",
+                        "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':" + size)
+                .done(5_025, "birch", "N-1", "cancelled")
+                .report(5_026, "N", "cancelled", 0);
     }
 
     private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
@@ -106,14 +143,17 @@ class PriceCheckTest {
     }
 
     private static RunRecords colleagueOffers(String price) {
+        return colleagueRests(offer(pays("0.52"), "0.50", 4_000, 6_000), price, 7_000);
+    }
+
+    private static RunRecords colleagueRests(RunRecords records, String price, long untilMs) {
         String keys = "'contract':'C0','side':'sell','size':5,'timeInForce':'gtc'";
-        return offer(pays("0.52"), "0.50", 4_000, 6_000)
-                .client(100, "submit", "'key':'M','limit':'0.40'," + keys)
+        return records.client(100, "submit", "'key':'M','limit':'0.40'," + keys)
                 .ack(101, "M", "M")
                 .venue(102, "birch", "order", "M-1", keys + ",'price':'" + price + "'")
                 .venue(103, "birch", "rest", "M-1", "")
-                .done(7_000, "birch", "M-1", "cancelled")
-                .report(7_001, "M", "cancelled", 0);
+                .done(untilMs, "birch", "M-1", "cancelled")
+                .report(untilMs + 1, "M", "cancelled", 0);
     }
 
     private static RunRecords colleagueTakes(long size, long submitMs, long ms) {
