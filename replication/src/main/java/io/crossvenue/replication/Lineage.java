@@ -27,9 +27,9 @@ public record Lineage(List<Long> versions) {
                 .toList());
     }
 
-    /** Whether the two share no version, and one of them may have forgotten where they parted. */
+    /** Whether the two share no version, and the later may have forgotten that it began before the other ended. */
     boolean isOutOfSightOf(Lineage other) {
-        return Math.max(versions.size(), other.versions.size()) == VERSIONS_MAX
+        return (last() > other.last() ? this : other).versions.size() == VERSIONS_MAX
                 && Collections.disjoint(versions, other.versions);
     }
 

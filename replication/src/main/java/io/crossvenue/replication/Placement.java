@@ -3,6 +3,7 @@ package io.crossvenue.replication;
 import io.crossvenue.platform.Address;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,13 +49,13 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
      * it does not list, and a shard with its majority on those may have gone on.
      */
     public boolean outlives(Placement other, int router) {
-        return isPassedOverBy(other)
-                && shards.stream().map(ShardPlacement::routers).anyMatch(replicas -> {
-                    List<Integer> unlisted = replicas.stream()
-                            .filter(each -> each >= other.routers.size())
-                            .toList();
-                    return unlisted.contains(router) && unlisted.size() > replicas.size() / 2;
-                });
+        IntPredicate unlisted = each -> each >= other.routers.size();
+        return unlisted.test(router)
+                && isPassedOverBy(other)
+                && shards.stream()
+                        .map(ShardPlacement::routers)
+                        .anyMatch(replicas ->
+                                replicas.stream().filter(unlisted::test).count() > replicas.size() / 2);
     }
 
     private List<Long> epochs() {

@@ -2,9 +2,12 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.platform.Address;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -38,6 +41,22 @@ class LineageTest {
         assertThat(line.versions()).hasSize(Lineage.VERSIONS_MAX);
         Lineage now = line;
         assertThat(past).noneMatch(earlier -> earlier.isPassedOverBy(now) || now.isPassedOverBy(earlier));
+    }
+
+    @Test
+    void noRouterThatARestoreLeftOutAdoptsItWhileAShardMayHaveGoneOn() {
+        Placement live =
+                placement("0 1 2", 7, new ShardPlacement(3, List.of(3, 4, 5), List.of(3, 4, 5), List.of(), -1));
+        Placement restored =
+                placement("0 3", 3, new ShardPlacement(0, List.of(0, 1, 2), List.of(0, 1, 2), List.of(), -1));
+
+        assertThat(IntStream.range(0, 7).filter(router -> live.outlives(restored, router)))
+                .containsExactly(3, 4, 5, 6);
+    }
+
+    private static Placement placement(String versions, int routers, ShardPlacement shard) {
+        Placement.Member any = new Placement.Member(new Address("router", 1), "", false);
+        return new Placement(parse(versions), Collections.nCopies(routers, any), List.of(shard));
     }
 
     private static Lineage parse(String versions) {

@@ -490,9 +490,10 @@ class MoveTest {
                 .isEqualTo(FOUNDERS));
     }
 
-    @Test
-    void oneAddedRouterThatMissedARestoreStopsNothing() {
-        Cluster grown = grownAwayFromRestoredRouters();
+    @ParameterizedTest
+    @ValueSource(ints = {0, Lineage.VERSIONS_MAX})
+    void oneAddedRouterThatMissedARestoreStopsNothing(int versionsBeforeIt) {
+        Cluster grown = grownAwayFromRestoredRouters(versionsBeforeIt);
         ADDED.forEach(router -> grown.machine(router).powerOff());
         FOUNDERS.forEach(grown::startOnItsOwnHistory);
         grown.warm();
@@ -521,9 +522,14 @@ class MoveTest {
     }
 
     private static Cluster grownAwayFromRestoredRouters() {
+        return grownAwayFromRestoredRouters(0);
+    }
+
+    private static Cluster grownAwayFromRestoredRouters(int moreVersions) {
         Cluster grown = Cluster.running(3).warm();
         List<Storage.Image> backups = backUpAndMoveToAddedRouters(grown, 0);
         FOUNDERS.forEach(router -> change(grown, 3, now -> PlacementPlanner.retire(now, router)));
+        IntStream.range(0, moreVersions).forEach(time -> change(grown, 3, now -> now));
         restore(grown, backups);
         grown.commit(20).warm();
         return grown;
