@@ -22,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stuck children and slow venues cost time, and stop nothing for good. */
 class OneChildsTroubleTest {
@@ -47,6 +48,31 @@ class OneChildsTroubleTest {
 
     @Test
     void underANewLeaderTooRepeatedCancelsKeepToTheShareOfStuckChildren() {
+        TestShard shard = withFortyLostChildren();
+        int answered = shard.a.queries.size();
+        int before = shard.a.cancels.size();
+
+        shard.newLeader();
+        findsNothing(shard, answered, 400);
+
+        // One for each child at the logon, and a quarter of 50 for each of four seconds and for the burst.
+        assertThat(shard.a.cancels.size() - before).isBetween(41, 40 + 5 * 50 / 4);
+    }
+
+    @Test
+    @ExpectedToFail("a new leader cancels and asks about every lost child at once")
+    void lostChildrenLeaveHalfOfANewLeadersFirstMessagesToOthers() {
+        TestShard shard = withFortyLostChildren();
+        int answered = shard.a.queries.size();
+        int before = answered + shard.a.cancels.size();
+
+        shard.newLeader();
+        findsNothing(shard, answered, 200);
+
+        assertThat(shard.a.queries.size() + shard.a.cancels.size() - before).isLessThanOrEqualTo(50);
+    }
+
+    private static TestShard withFortyLostChildren() {
         TestShard shard = new TestShard(new VenueTerms("A", Finality.NONE, 100, 50, 0, Fees.FREE), Outcome.YES);
         shard.b.drop();
         int answered = 0;
@@ -55,13 +81,7 @@ class OneChildsTroubleTest {
             answered = findsNothing(shard, answered, 200);
         }
         assertThat(shard.a.orders).hasSize(40);
-        int before = shard.a.cancels.size();
-
-        shard.newLeader();
-        findsNothing(shard, answered, 400);
-
-        // One for each child at the logon, and a quarter of 50 for each of four seconds and for the burst.
-        assertThat(shard.a.cancels.size() - before).isBetween(41, 40 + 5 * 50 / 4);
+        return shard;
     }
 
     /** Answers queries for this many hundredths of a second, and returns how many have been answered in all. */
