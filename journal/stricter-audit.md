@@ -47,6 +47,8 @@ Two more came from seeds 67 and 73 of `BaselineTest`, when a fix to the planner 
 - An order left a level to an earlier order's child, which was on its way. A later order's child arrived 2 ms ahead of that one, and took the level. The check had counted only what the earlier order got.
   It now also counts what that child missed, as far as the desk took it before the child arrived.
 
+A model-run reviewer replayed both, agreed that the router was right, and found both excuses too wide. The first now needs a colleague within the order's limit, a whole fill, and no dearer child afterwards. The second needs a child that its venue answered in its usual time.
+
 ## Still looser than the promise
 The price check sees only `ioc` orders, the best level of eight contracts, and venues that the order never tried. On FIX, fees after a correction are not compared.
 

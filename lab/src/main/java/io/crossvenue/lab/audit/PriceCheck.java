@@ -6,9 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +41,7 @@ final class PriceCheck {
     private final Map<Side, NavigableMap<Long, List<Shortfall>>> shortfalls = new HashMap<>();
 
     /** When the desk's resting children were cancelled. */
-    private final Map<Side, NavigableSet<Long>> cancelled = new HashMap<>();
+    private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
 
     private final List<Miss> doubtful = new ArrayList<>();
 
@@ -141,6 +139,8 @@ final class PriceCheck {
         return within(shortfalls, miss.side, miss.until, miss.until + CLAIM_MICROS)
                 .filter(child -> child.submittedAt < miss.submit.ackedAt
                         && child.readAt < miss.until
+                        && child.endedAt - child.readAt
+                                <= run.venue(miss.side.venue).answerMicros()
                         && (miss.side.bid ? child.price <= miss.best.price : child.price >= miss.best.price))
                 .mapToLong(child -> Math.min(
                         child.size,
@@ -154,12 +154,23 @@ final class PriceCheck {
 
     /** A share waited for a colleague to leave that book, and then found a price that was at least as good. */
     private long betteredAfterSteppingAside(Miss miss) {
-        Long leftAt = cancelled.getOrDefault(miss.side, new TreeSet<>()).higher(miss.submit.t);
+        long leftAt = within(cancelled, miss.side, miss.submit.t, miss.until)
+                .filter(own -> own.order.t < miss.submit.t
+                        && (miss.side.bid
+                                ? own.order.price >= miss.submit.price
+                                : own.order.price <= miss.submit.price))
+                .mapToLong(own -> java.util.Objects.requireNonNull(own.done).t)
+                .min()
+                .orElse(Long.MAX_VALUE);
         long surplus = withinLimit(miss.submit, miss.best) - miss.best.fee;
-        return miss.parent.fills().stream()
-                .filter(fill -> leftAt != null && fill.t > leftAt && miss.submit.surplus(fill) >= surplus * fill.size)
-                .mapToLong(fill -> fill.size)
-                .sum();
+        List<Line> later = miss.parent.children.stream()
+                .filter(child -> child.order.t > leftAt)
+                .flatMap(child -> child.fills.stream())
+                .toList();
+        return miss.parent.filled() == miss.submit.size
+                        && later.stream().allMatch(fill -> miss.submit.surplus(fill) >= surplus * fill.size)
+                ? later.stream().mapToLong(fill -> fill.size).sum()
+                : 0;
     }
 
     private static <T> Stream<T> within(
@@ -199,7 +210,10 @@ final class PriceCheck {
         Line done = child.done;
         if (done != null && done.status.equals("cancelled")) {
             if (!child.order.ioc && bestPrices.containsKey(own)) {
-                cancelled.computeIfAbsent(own, first -> new TreeSet<>()).add(done.t);
+                cancelled
+                        .computeIfAbsent(own, first -> new TreeMap<>())
+                        .computeIfAbsent(done.t, first -> new ArrayList<>())
+                        .add(child);
             } else if (child.order.ioc && bestPrices.containsKey(opposite)) {
                 shortfalls
                         .computeIfAbsent(opposite, first -> new TreeMap<>())

@@ -191,7 +191,7 @@ final class Records {
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
         child.began = fields.wholeOr("sent", Line.NEVER);
         child.expireAt = fields.wholeOr("expireTime", 0);
-        child.price = child.ioc ? 0 : fields.money("price");
+        child.price = child.ioc ? fields.moneyOr("price", 0) : fields.money("price");
         return child;
     }
 

@@ -31,6 +31,21 @@ class PriceCheckTest {
                 named("an earlier order came for only part of what a later one took", snatched(60, 5_008)),
                 named("an earlier order set out for it only afterwards", snatched(100, 5_012)),
                 named("a share did better later, with no colleague to wait for", secondRound(pays("0.52", 50), "0.50")),
+                named(
+                        "it ended short after a colleague had left",
+                        betterChild(colleagueRests(submitted(IOC), "0.51", 5_005), 5_007, false)
+                                .report(5_010, "L", "cancelled", 50)),
+                named(
+                        "the colleague that left was beyond its limit",
+                        secondRound(colleagueRests(pays("0.52", 50), "0.99", 5_005), "0.50")),
+                named(
+                        "it paid more again after a colleague had left",
+                        betterChild(colleagueRests(submitted(IOC), "0.51", 5_005), 5_007, true)
+                                .report(5_010, "L", "filled", 100)),
+                named(
+                        "its better fills were sent before the colleague left",
+                        betterChild(colleagueLeaves(), 5_002, false).report(5_010, "L", "filled", 100)),
+                named("the earlier order's child had long been stuck", snatched(100, 4_952, 6_900)),
                 named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
                         "its venues included birch",
@@ -120,12 +135,30 @@ class PriceCheckTest {
                 .line("venues/birch.jsonl", 6_000, "best", keys);
     }
 
+    private static RunRecords betterChild(RunRecords records, long sentMs, boolean thenDearer) {
+        String keys = "'contract':'C0','side':'sell','price':'0.50','size':50,'fee':'0.01','worstFee':'0.01','from':0";
+        records.child(sentMs, "alder", "L-2", 50)
+                .fill(5_008, "alder", "L-2", 50, "0.50", "0")
+                .done(5_008, "alder", "L-2", "filled");
+        if (thenDearer) {
+            records.child(5_008, "alder", "L-3", 50)
+                    .fill(5_009, "alder", "L-3", 50, "0.52", "0")
+                    .done(5_009, "alder", "L-3", "filled");
+        }
+        return records.line("venues/birch.jsonl", 6_000, "best", keys);
+    }
+
     private static RunRecords colleagueLeaves() {
         return colleagueRests(pays("0.52", 50), "0.51", 5_005);
     }
 
     private static RunRecords snatched(long size, long sentMs) {
+        return snatched(size, sentMs, 5_025);
+    }
+
+    private static RunRecords snatched(long size, long sentMs, long endMs) {
         return colleagueTakes(100, 5_020, 5_023)
+                .line("venues/birch.jsonl", 0, "state", "'finality':'ordered','expiry':'none','roundTripMicros':50000")
                 .order(4_950, "N", size)
                 .venue(
                         sentMs,
@@ -133,8 +166,8 @@ class PriceCheckTest {
                         "order",
                         "N-1",
                         "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':" + size)
-                .done(5_025, "birch", "N-1", "cancelled")
-                .report(5_026, "N", "cancelled", 0);
+                .done(endMs, "birch", "N-1", "cancelled")
+                .report(endMs + 1, "N", "cancelled", 0);
     }
 
     private static RunRecords offer(RunRecords records, String price, long fromMs, long untilMs) {
