@@ -260,7 +260,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
-        return read(shardOf(contract), "", new Call.ShowBook(contract, outcome), 0, is -> ((Notice.BookIs) is).book());
+        return read(
+                shardOf(contract),
+                "",
+                new Call.ShowBook(contract, outcome),
+                ShardReads.CONFIRMED,
+                is -> ((Notice.BookIs) is).book());
     }
 
     @Override

@@ -20,6 +20,7 @@ import io.crossvenue.router.call.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -68,17 +69,25 @@ final class DeskCalls {
         long token = tokenOf(by, change, timing);
         DeskDelivery delivery = new DeskDelivery(loop, shards, leaders);
         if (DeskStop.fits(change) && shards > 1) {
-            Desk desk = view.desk();
             LastWord lastWord = new LastWord(timing, clockMicros.getAsLong());
-            delivery.orStraight(new DeskStop(token, by, lastWord.date(), desk.revision(), change), timing, () -> {
-                if (desk.revision() == 0) {
-                    throw new Refusal(Kind.UNAVAILABLE, "this router has not heard the desk yet");
-                }
-                desk.checkStop(change);
-                lastWord.checkDeskChange(desk, change);
-            });
+            DeskStop stop = new DeskStop(token, by, lastWord.date(), view.desk().revision(), change);
+            delivery.orStraight(stop, timing, () -> checkStop(change, lastWord));
         }
         return thenOwn(delivery.after(save(token, by, change, timing)));
+    }
+
+    /** This router's copy of the desk may be behind, so it refuses nothing until a leader has confirmed it. */
+    private CompletableFuture<Void> checkStop(DeskChange change, LastWord lastWord) {
+        Consumer<Desk> check = desk -> {
+            if (desk.revision() == 0) {
+                throw new Refusal(Kind.UNAVAILABLE, "this router has not heard the desk yet");
+            }
+            desk.checkStop(change);
+            lastWord.checkDeskChange(desk, change);
+        };
+        return CompletableFuture.completedFuture(view.desk())
+                .thenAccept(check)
+                .exceptionallyCompose(doubt -> confirm().thenAccept(check));
     }
 
     /** Completes once shard 0 has committed the change. */

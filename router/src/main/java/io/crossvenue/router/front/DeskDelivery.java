@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,20 +44,22 @@ final class DeskDelivery {
         open = new int[shards];
     }
 
-    /** @param check throws the refusal that shard 0 would give, as far as this front can tell */
-    void orStraight(DeskStop stop, Timing timing, Runnable check) {
+    /** @param check fails with the refusal that shard 0 would give, as far as this front can tell */
+    void orStraight(DeskStop stop, Timing timing, Supplier<CompletableFuture<Void>> check) {
         goStraight = () -> {
             goStraight = () -> {};
-            try {
-                if (!has[0]) {
-                    check.run();
-                }
-            } catch (Refusal refusal) {
-                // Shard 0's own word stands if the change may have reached it.
-                trouble = trouble != null && trouble.kind() == Refusal.Kind.OUTCOME_UNKNOWN ? trouble : refusal;
-                return;
-            }
-            askOthers(shard -> leaders.call(shard, stop.by(), new Call.TakeStop(stop, false), timing));
+            open[0]++;
+            Futures.when(
+                    has[0] ? CompletableFuture.<Void>completedFuture(null) : check.get(),
+                    passed -> {
+                        askOthers(shard -> leaders.call(shard, stop.by(), new Call.TakeStop(stop, false), timing));
+                        answered(0);
+                    },
+                    refusal -> {
+                        // Shard 0's own word stands if the change may have reached it.
+                        trouble = trouble != null && trouble.kind() == Refusal.Kind.OUTCOME_UNKNOWN ? trouble : refusal;
+                        answered(0);
+                    });
         };
         Loop.Timer timer = loop.schedule(PATIENCE_NS, () -> goStraight.run());
         Futures.when(done, version -> timer.cancel(), refusal -> timer.cancel());
