@@ -1,12 +1,63 @@
 # What the fixes since 0.3.0 cost
 
-At `dd6d5037`, the peak's p99 to done has risen from 53 to 130 ms, and `failover`'s from 64 to 139, past its target of 120. `fillShare` rose by 0.02 in both, and
-mean `surplusCents` by 0.03 and 0.04. The p50 to a venue rose from 1.7 to 2.1 ms at the peak and from 1.9 to 2.9 in `failover`, and the routers' CPU by 10% and 12%.
-The median of `failover`'s longest gap stayed within 0.3.0's range.
+At `ed58308b`, the peak's p99 to done has risen from 54 to 136 ms, `failover`'s from 67 to 146, and `sick-venue`'s from 62 to 3,994. All three miss their targets.
+`fillShare` rose by 0.03, 0.03 and 0.04, and mean `surplusCents` by 0.06, 0.06 and 0.17. At the peak, the p50 to a venue rose from 1.7 to 2.2 ms, and the routers' CPU by 11%.
+After an `outage`, trading is normal in 8 to 10 s, against 7.
 
-The 166 commits were measured together, so these runs do not say which of them costs the time. No later commit and no other scenario was run.
+The 258 commits were measured together, so these runs do not say which of them costs the time. No later commit was run.
 
-## The runs at `dd6d5037`
+## The runs at `ed58308b`
+0.3.0 is `64a6adec`. The two ran alternately, four scenarios at a time, each with its own lab and audit, on one virtual machine with 32 AMD EPYC cores and OpenJDK 17.0.15:
+`./crossvenue run scenarios/NAME.yaml --out D --seed N`, with the scenarios unchanged and no warm-up run. All 24 runs passed the audit, only `outage` refused orders, and none was repeated.
+Times are in ms. During each group of runs the machine's cores waited 3 to 16 s for the host, the most in 0.3.0's of 986241.
+
+| Scenario | Seed | Code | To done: p50 / p99 / p99.9 / most | p50 to a venue | `fillShare` | `surplusCents` | Longest gap: acknowledgements; children | Routers' CPU a parent, µs |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| `desk-peak` | 986241 | 0.3.0 | 17.1 / 54.4 / 158 / 543 | 1.66 | 0.893 | 2.329 | 17; 17 | 4,738 |
+| | | `ed58308b` | 21.2 / 142.0 / 428 / 1,806 | 2.36 | 0.918 | 2.411 | 24; 17 | 5,351 |
+| | 986242 | 0.3.0 | 17.2 / 53.4 / 164 / 649 | 1.79 | 0.909 | 2.418 | 21; 20 | 4,934 |
+| | | `ed58308b` | 20.5 / 133.2 / 385 / 2,101 | 2.20 | 0.931 | 2.486 | 22; 15 | 5,240 |
+| | 986243 | 0.3.0 | 16.7 / 53.8 / 134 / 593 | 1.65 | 0.896 | 2.366 | 18; 16 | 4,734 |
+| | | `ed58308b` | 20.5 / 136.2 / 390 / 1,592 | 2.18 | 0.926 | 2.406 | 25; 17 | 5,253 |
+| `failover` | 986241 | 0.3.0 | 19.0 / 67.2 / 203 / 437 | 2.22 | 0.908 | 2.362 | 69; 73 | 6,932 |
+| | | `ed58308b` | 24.2 / 146.4 / 347 / 986 | 3.33 | 0.942 | 2.452 | 70; 88 | 7,600 |
+| | 986242 | 0.3.0 | 18.2 / 70.9 / 218 / 548 | 2.04 | 0.899 | 2.396 | 61; 93 | 6,860 |
+| | | `ed58308b` | 24.5 / 160.3 / 384 / 2,957 | 3.46 | 0.941 | 2.452 | 72; 97 | 7,558 |
+| | 986243 | 0.3.0 | 17.8 / 63.3 / 172 / 588 | 1.93 | 0.910 | 2.393 | 57; 66 | 6,559 |
+| | | `ed58308b` | 21.1 / 141.1 / 334 / 2,773 | 2.38 | 0.930 | 2.430 | 69; 79 | 6,884 |
+| `sick-venue` | 986241 | 0.3.0 | 16.9 / 61.7 / 1,975 / 5,162 | 1.92 | 0.893 | 2.275 | 21; 19 | 5,234 |
+| | | `ed58308b` | 30.3 / 3,993.5 / 6,408 / 7,727 | 3.55 | 0.938 | 2.447 | 27; 19 | 5,447 |
+| | 986242 | 0.3.0 | 16.0 / 62.2 / 3,735 / 5,031 | 1.59 | 0.896 | 2.331 | 21; 20 | 4,718 |
+| | | `ed58308b` | 27.8 / 4,286.7 / 5,721 / 7,010 | 3.03 | 0.945 | 2.473 | 21; 16 | 5,505 |
+| | 986243 | 0.3.0 | 16.1 / 60.6 / 2,904 / 5,061 | 1.64 | 0.894 | 2.289 | 24; 11 | 4,731 |
+| | | `ed58308b` | 26.8 / 3,935.7 / 5,058 / 7,123 | 3.18 | 0.934 | 2.474 | 22; 17 | 5,409 |
+| `outage` | 986241 | 0.3.0 | 21.7 / 4,837.3 / 5,585 / 5,957 | 2.30 | 0.897 | 2.356 | 4,222; 4,304 | 7,085 |
+| | | `ed58308b` | 30.2 / 6,767.2 / 40,687 / 41,526 | 3.74 | 0.910 | 2.442 | 4,417; 4,470 | 7,662 |
+| | 986242 | 0.3.0 | 20.8 / 5,048.6 / 5,581 / 5,830 | 2.08 | 0.900 | 2.420 | 4,225; 4,180 | 6,810 |
+| | | `ed58308b` | 30.1 / 6,586.1 / 8,991 / 40,433 | 3.79 | 0.922 | 2.510 | 4,759; 4,735 | 7,572 |
+| | 986243 | 0.3.0 | 20.4 / 5,317.4 / 6,198 / 6,510 | 1.88 | 0.898 | 2.393 | 4,483; 4,488 | 6,477 |
+| | | `ed58308b` | 27.3 / 6,051.8 / 7,160 / 39,857 | 3.11 | 0.908 | 2.438 | 4,457; 4,611 | 7,295 |
+
+At the peak, the ten seconds that hold the burst have a p99 of 194 to 234, against 0.3.0's 56. The other windows have 112 to 142, against 51 to 59.
+In `sick-venue`, each of the first four windows has a p99 of 1,815 to 5,307, against 47 to 78. That was not traced here, but the simulator gave 3,707 when [price came first](price-first.md).
+
+In `outage`, an `ioc` order that was refused counts as lasting until the run's end. "Normal" is as in [Performance](../docs/performance.md#sick-venues-and-an-outage). Only each run's two commonest reasons for refusal were kept.
+
+| Seed | Code | Normal after, s | Refused | Of those: `expireAt` in the past; a 503 about the key | Outcome unknown |
+|---|---|--:|--:|--:|--:|
+| 986241 | 0.3.0 | 7 | 36 | 36; 0 | 38 |
+| | `ed58308b` | 10 | 73 | 41; 32 | 49 |
+| 986242 | 0.3.0 | 7 | 22 | 22; 0 | 25 |
+| | `ed58308b` | 10 | 68 | 43; 24 | 45 |
+| 986243 | 0.3.0 | 7 | 34 | 34; 0 | 33 |
+| | `ed58308b` | 8 | 34 | 25; 8 | 53 |
+
+`mass-expiry` then ran once, on `ed58308b` alone, with seed 986251 and `taskset -c 0-7`. It passed the audit and refused nothing. The venues' records have 30,560 fills of orders with an `expireAt`.
+None came after it, and the closest was 2 ms before. The p99 acknowledgement was 58, and the p99 to done 318.
+
+## The earlier runs, at `dd6d5037`
+After 166 commits, the peak's p99 was 130 ms against 53, and `failover`'s 139 against 64.
+
 0.3.0 is `64a6adec`. The two ran alternately, each with its own lab and audit, on one virtual machine with 32 AMD EPYC cores and OpenJDK 17.0.15:
 `./crossvenue run scenarios/NAME.yaml --out D --seed N`, with the scenarios unchanged. All twelve runs passed the audit, none refused an order, and none was repeated.
 Times are in ms. During 0.3.0's two runs of 973141 the machine's cores waited 13 s for the host, against under 3 s for any other two.

@@ -1,6 +1,6 @@
 # Figures of 0.3.0
 
-These were measured on 0.3.0's code (`92207b8f`), or on the earlier commit named, and were not repeated after [the fixes](cost-of-correctness.md).
+These were measured on 0.3.0's code (`92207b8f`), or on the earlier commit named, and only `sick-venue`, `outage` and `mass-expiry` were repeated after [the fixes](cost-of-correctness.md).
 
 ## On one machine
 
