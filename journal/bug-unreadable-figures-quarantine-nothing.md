@@ -4,7 +4,7 @@
 
 **Cause.** The adapter closed the session as malformed, so [the router's check](bug-impossible-fees-and-dates.md) never saw the answer. Each new logon let more children out.
 
-**Fix.** `Figures` turns a fill's price, size or fee, or a cumulative size, that it cannot read into an impossible size. The router then treats it as any impossible figure, in reports, answers and the list of corrections.
+**Fix.** `ReportedFigures` turns a fill's price, size or fee, or a cumulative size, that it cannot read into an impossible size. The router then treats it as any impossible figure, in reports, answers and the list of corrections.
 
 **Left as it was.** Any other malformed field still closes the session, and so does a bad size in a "not found", a reduction or a mass status.
 

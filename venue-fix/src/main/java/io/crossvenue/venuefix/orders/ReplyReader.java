@@ -58,7 +58,7 @@ final class ReplyReader {
                 in.text(Tag.CL_ORD_ID),
                 in.micros(Tag.TRANSACT_TIME),
                 state,
-                Figures.filled(in),
+                ReportedFigures.filled(in),
                 trade,
                 ReasonCodes.read(in, reasonTag(state)));
     }
@@ -84,7 +84,7 @@ final class ReplyReader {
                 in.micros(Tag.LAST_UPDATE_TIME),
                 reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
                 // The router sees no size in a "not found", which it may take as proof.
-                reason == Reason.UNKNOWN_ORDER ? in.number(Tag.CUM_QTY, 0, SIZE_MAX) : Figures.filled(in),
+                reason == Reason.UNKNOWN_ORDER ? in.number(Tag.CUM_QTY, 0, SIZE_MAX) : ReportedFigures.filled(in),
                 trades,
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }

@@ -44,7 +44,7 @@ final class TradeCodec {
         if (type != FILL && type != PRICE && type != BUST) {
             return null;
         }
-        Figures figures = Figures.read(in, Tag.LAST_PX, Tag.LAST_QTY, Tag.COMMISSION);
+        ReportedFigures figures = ReportedFigures.read(in, Tag.LAST_PX, Tag.LAST_QTY, Tag.COMMISSION);
         return new Trade(
                 in.text(type == FILL ? Tag.EXEC_ID : Tag.EXEC_REF_ID),
                 figures.price(),
@@ -71,7 +71,7 @@ final class TradeCodec {
 
     /** A venue gives the time and the type in every entry of a group, or in none. */
     static Trade readEntry(FixFields in) {
-        Figures figures = Figures.read(in, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE);
+        ReportedFigures figures = ReportedFigures.read(in, Tag.FILL_PX, Tag.FILL_QTY, Tag.FILL_FEE);
         return new Trade(
                 in.text(Tag.FILL_EXEC_ID),
                 figures.price(),
@@ -118,7 +118,8 @@ final class TradeCodec {
 
     static Reply.Corrections readPage(FixFields in) {
         List<Reply.Corrected> trades = in.group(Tag.NO_FILLS, Tag.FILL_EXEC_ID).stream()
-                .map(entry -> new Reply.Corrected(entry.text(Tag.CL_ORD_ID), Figures.filled(entry), readEntry(entry)))
+                .map(entry ->
+                        new Reply.Corrected(entry.text(Tag.CL_ORD_ID), ReportedFigures.filled(entry), readEntry(entry)))
                 .toList();
         return new Reply.Corrections(
                 in.text(Tag.TRADE_REQUEST_ID), in.micros(Tag.TRANSACT_TIME), trades, in.number(Tag.PAGE_CURSOR));

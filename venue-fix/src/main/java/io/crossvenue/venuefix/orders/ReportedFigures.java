@@ -8,17 +8,17 @@ import io.crossvenue.fix.Tag;
  * A fill's figures. Those that cannot be read become an impossible size, which the router never books and holds against the
  * venue. Closing the session instead would only let more children out at each logon.
  */
-record Figures(int price, long size, long feeMicros) {
+record ReportedFigures(int price, long size, long feeMicros) {
     private static final long IMPOSSIBLE_SIZE = -1;
 
-    static Figures read(FixFields in, int priceTag, int sizeTag, int feeTag) {
+    static ReportedFigures read(FixFields in, int priceTag, int sizeTag, int feeTag) {
         try {
-            return new Figures(
+            return new ReportedFigures(
                     Dialect.price(in, priceTag),
                     in.number(sizeTag, 1, ReplyReader.SIZE_MAX),
                     in.decimal(feeTag, Dialect.MONEY_DECIMALS));
         } catch (MalformedException e) {
-            return new Figures(0, IMPOSSIBLE_SIZE, 0);
+            return new ReportedFigures(0, IMPOSSIBLE_SIZE, 0);
         }
     }
 
