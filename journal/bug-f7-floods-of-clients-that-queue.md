@@ -72,6 +72,8 @@ Everything shared 7 cores of a crowded machine, whose speed drifted by a factor 
 **Why it was not kept.** It never passed at the full rate, and it made `flood.yaml` itself fail once. The likely cause was the MD5 of each refused key, in cold code, but that was found with time for only the two runs with a cheap hash.
 It also makes a flood save something, and does not help with `gtc` orders. The plan `flood` still broke P81: 681 late refusals against 6,503, the last after 41 s.
 
+On 32 quiet cores, `flood-queued.yaml` and `flood.yaml` were clean in three alternating runs of three, both at `7a802f04` and with this attempt. So the fault needs a machine that is short of cores.
+
 **What the runs taught.**
 
 - The shard takes only about 1,200 orders a second because every thread wants a core. The leader's got half of one, and its profile was flat.

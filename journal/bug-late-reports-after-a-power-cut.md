@@ -16,8 +16,9 @@ All had TLS and the desk's peak, with routers in network namespaces and power cu
 | Ten, under light load | 99d1e945 | 3 | 45, 0, 1 | Clean |
 | Three | b34654ac | 596783 | 36, 2, 8 | Clean |
 | Three | 4e7685d2 | 667761 | 37, 1, 8 | Clean |
+| Three | 7a802f04 | 731907 | 45, 0, 1 | Clean |
 | Ten | b34654ac | 80720 | 42, 2, 2 | 89 `late-final` |
 | Ten, quieter | b34654ac | 80720 | 44, 0, 2 | 1 `late-final` |
 
-Three's were [a false 404](bug-cut-off-router-denies-a-new-trader.md), which ended the client early, and [an old book](bug-book-from-before-a-partition.md). It has not been run since their fixes.
+Three's were [a false 404](bug-cut-off-router-denies-a-new-trader.md), which ended the client early, and [an old book](bug-book-from-before-a-partition.md). The last run came after their fixes.
 Ten's two look like the checker's: `CANCEL_HOLDS` does not take `expiry` for a stop, and `OWN_SIZE` does not know of a child that was never sent. Neither check has been changed.
