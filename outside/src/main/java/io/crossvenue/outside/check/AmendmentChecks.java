@@ -20,7 +20,7 @@ final class AmendmentChecks {
                 for (Sighting seen : order.askedAfter(savedAt(order, amendment))) {
                     OrderView view = seen.order();
                     tally.expect(
-                            !view.routing()
+                            !history.routing(seen)
                                     || view.amending() != null
                                     || onwards.stream()
                                             .anyMatch(each -> hasLimit(view, each) && view.size() == each.size()),

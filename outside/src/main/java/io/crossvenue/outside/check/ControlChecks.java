@@ -55,7 +55,7 @@ final class ControlChecks {
             for (OrderHistory order : history.ordersOf(kill.subject())) {
                 if (order.acknowledgedAt() < kill.sent()) {
                     for (Sighting seen : order.askedAfter(lifted)) {
-                        tally.expect(!seen.order().routing(), "outlived the kill switch", order, seen);
+                        tally.expect(!history.routing(seen), "outlived the kill switch", order, seen);
                     }
                 } else if (order.intent.t() > kill.t() && order.intent.t() < lifted) {
                     tally.expect(order.acknowledgedAt() > lifted, "entered past the kill switch", order);

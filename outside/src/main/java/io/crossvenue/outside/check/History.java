@@ -87,6 +87,10 @@ public final class History {
         return all(Call.class).stream().filter(call -> call.action() == action).toList();
     }
 
+    boolean routing(Sighting seen) {
+        return seen.order().routing(seen.heard() + clockSlack);
+    }
+
     /** The traders that an operator did this to. */
     Set<String> subjectsOf(Action action) {
         return calls(action).stream().map(Call::subject).collect(Collectors.toSet());

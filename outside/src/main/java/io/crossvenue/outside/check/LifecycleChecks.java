@@ -57,7 +57,7 @@ final class LifecycleChecks {
                     continue;
                 }
                 for (Sighting seen : order.askedAfter(cancel.t())) {
-                    tally.expect(!seen.order().routing(), "working after its cancel", order, seen);
+                    tally.expect(!history.routing(seen), "working after its cancel", order, seen);
                 }
                 // A batch's answer does not list every child, so the next read stands in for it.
                 Optional.ofNullable(cancel.order())

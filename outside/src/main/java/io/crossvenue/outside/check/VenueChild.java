@@ -24,7 +24,9 @@ final class VenueChild {
             String execId,
             BigDecimal fee,
             String liquidity,
-            long expireTime) {
+            long expireTime,
+            boolean massStatus,
+            boolean corrections) {
         Execution inTermsOf(Terms terms) {
             return new Execution(event, id, execId, size, terms.ownPrice(price), fee);
         }
@@ -73,7 +75,11 @@ final class VenueChild {
     }
 
     String orderId() {
-        return order.id().substring(0, order.id().lastIndexOf('-'));
+        return orderIdOf(order.id());
+    }
+
+    static String orderIdOf(String childId) {
+        return childId.substring(0, childId.lastIndexOf('-'));
     }
 
     @Override

@@ -40,7 +40,7 @@ record Blotter(Caller caller) {
         List<OrderView> open =
                 list(false).stream().filter(order -> !order.ended()).toList();
         for (OrderView order : open) {
-            if (order.routing() && order.timeInForce().equals("gtc")) {
+            if (order.routing(Micros.now()) && order.timeInForce().equals("gtc")) {
                 caller.persist(Request.on(order, Action.SWEEP, "DELETE", null));
             }
         }

@@ -49,10 +49,15 @@ public record OrderView(
         return Set.of("filled", "cancelled", "expired").contains(status);
     }
 
-    /** Whether the order may still send children. One whose cancel waits for a silent venue is paused, with the reason. */
-    public boolean routing() {
-        boolean stopped =
-                "trader".equals(reason) || "kill-switch".equals(reason) || "cancel-awaits-halted-venue".equals(reason);
+    /**
+     * Whether the order may still send children, by a copy that was made no later than {@code latest}. One that has stopped
+     * and waits for a silent venue is paused, with the reason that stopped it first.
+     */
+    public boolean routing(long latest) {
+        boolean stopped = "trader".equals(reason)
+                || "kill-switch".equals(reason)
+                || "cancel-awaits-halted-venue".equals(reason)
+                || ("expiry".equals(reason) && expireAt != null && Micros.parse(expireAt) <= latest);
         return !ended() && !status.equals("cancelling") && !(status.equals("paused") && stopped);
     }
 }
