@@ -9,6 +9,7 @@ Model-run testers read these in the code, or saw them once.
 | A replica that diverged keeps its archive | [Mended](bug-diverged-replica-keeps-its-archive.md). |
 | After a loss, a submit that was first sent later gets 504 past its `enterBy`, not 410 | [Mended](bug-a20-late-submit-after-a-loss.md). |
 | Seed 7100386 at `eff1d8c8`: a disk from before a restore diverged, and never became ready | The check was wrong. That router was added after the backups, so the restored cluster refused it as unknown, and it served nothing. The simulator now requires only that of such a router. |
+| Seed 10000162 at `d0269144`: the same | The check was wrong again. The backups were taken after three spares had started and before they were added. The other two spares' files listed the router, so it counted as known, but they had no identity and linked with nobody. Only routers with an identity now count. |
 | One seed in a hundred of `slow-venues.yaml` traded nothing | The first start rightly waited for a venue whose answers lag by 3 s, and the simulator spent its 10 s of traffic meanwhile. It now starts the traffic once the desk has opened, and fails a seed in which it does not. |
 | A snapshot and log of over 1 GiB cannot be fetched | [Mended](bug-copy-over-a-gibibyte.md). |
 | After a waiver, a child's id may be used again at another venue | By reading, it cannot: [numbers start from the time](bug-a7-first-folders-reuse-ids.md) in every term, whatever the venues have listed. `VenueAwayAtStartTest` checks that after a waiver. |

@@ -138,7 +138,7 @@ final class Restore {
         }
     }
 
-    /** It was added after the backups, and no other router's file lists it, so it cannot hear that it has no place. */
+    /** It was added after the backups, and no member's file lists it, so it cannot hear that it has no place. */
     private boolean isUnknownToTheOthers(SimRouter router) {
         int id = cluster.routers.indexOf(router);
         return cluster.routers.stream().noneMatch(other -> other != router && other.knows(id));

@@ -90,11 +90,13 @@ final class SimRouter {
         return now != null && now.front.reopening();
     }
 
-    /** Whether its file or its placement has that router. */
+    /** Whether its file or its placement has that router. With no identity yet, it links with nobody and so knows none. */
     boolean knows(int router) {
         Incarnation now = running();
-        return router < settings.membership().routers().size()
-                || (now != null && router < now.router.placement().routers().size());
+        return machine.disk().files().contains(DATA.resolve("identity"))
+                && (router < settings.membership().routers().size()
+                        || (now != null
+                                && router < now.router.placement().routers().size()));
     }
 
     /** Whether it has lost data that it has not yet recovered, or an empty machine may have its place. */
