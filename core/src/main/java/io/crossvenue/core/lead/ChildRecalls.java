@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
@@ -36,6 +37,8 @@ final class ChildRecalls {
     private static final long DWELL_MICROS_MAX = 5_000_000;
     /** How long free size waits for a child that an amendment has recalled. */
     static final long REGROUP_MICROS = 100_000;
+    /** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
+    private static final long MOVE_MARGIN_NS = 100 * Time.MILLIS;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -44,6 +47,7 @@ final class ChildRecalls {
     private final ReservedPrices reserved;
     private final HeldBackOrders heldBack;
     private final SteppingAside aside;
+    private final Time time;
     private final Consumer<RoutingEvent> events;
 
     /** What came of offering the books' size to an order. */
@@ -68,6 +72,7 @@ final class ChildRecalls {
             ReservedPrices reserved,
             HeldBackOrders heldBack,
             SteppingAside aside,
+            Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -76,6 +81,7 @@ final class ChildRecalls {
         this.reserved = reserved;
         this.heldBack = heldBack;
         this.aside = aside;
+        this.time = time;
         this.events = events;
     }
 
@@ -155,10 +161,21 @@ final class ChildRecalls {
             }
             leaving |= comingBack(child);
         }
-        if (order.free() == 0 && !leaving) {
-            endMove(order, work); // A child that was being moved has filled where it was.
-        }
+        tendMove(order, work, leaving);
         reserved.tend(order, work, leaving);
+    }
+
+    /** Other orders wait for a move's claim, so it ends once the size will not be taken, or the cancel's answer is late. */
+    private void tendMove(Order order, OrderWork work, boolean leaving) {
+        if (work.movingUntilNs != OrderWork.NEVER) {
+            long leftNs = work.movingUntilNs - time.nowNs();
+            boolean filledWhereItWas = order.free() == 0 && !leaving;
+            if (filledWhereItWas || order.stop() != null || leftNs <= 0) {
+                endMove(order, work);
+            } else {
+                scheduler.later(order, work, leftNs);
+            }
+        }
     }
 
     /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
@@ -248,8 +265,8 @@ final class ChildRecalls {
 
     /** Gives up the size that the order had claimed for a move. */
     void endMove(Order order, OrderWork work) {
-        if (work.moving) {
-            work.moving = false;
+        if (work.movingUntilNs != OrderWork.NEVER) {
+            work.movingUntilNs = OrderWork.NEVER;
             liquidity.own(order.key().contract()).release(order.id());
         }
     }
@@ -296,7 +313,9 @@ final class ChildRecalls {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
                 // It is in doubt, since the child may fill before its cancel arrives.
-                work.moving = true;
+                long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
+                work.movingUntilNs = time.nowNs() + claimNs;
+                scheduler.later(order, work, claimNs);
                 Turn turn = liquidity.turn(order);
                 legs.forEach(leg -> liquidity.claim(order.id(), turn, order, leg));
                 liquidity.gateway(child).cancel(child.id());

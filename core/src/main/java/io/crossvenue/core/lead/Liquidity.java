@@ -232,7 +232,22 @@ final class Liquidity {
 
     /** A turn after every one so far. */
     Turn turn(Order order) {
-        return new Turn(order.number(), ++turns);
+        return new Turn(order.number(), ++turns, false);
+    }
+
+    /** The same for the order's next child on the book. It is a retry if the last one there failed, or is unanswered. */
+    Turn turnOfChild(Order order, Book book) {
+        List<Child> children = order.children();
+        int last = children.size() - 1;
+        while (last >= 0 && !children.get(last).venue().equals(book.venue())) {
+            last--;
+        }
+        boolean retry = last >= 0
+                && switch (children.get(last).state()) {
+                    case PENDING, REJECTED, LOST, ABANDONED -> true;
+                    case WORKING, FILLED, CANCELLED -> false;
+                };
+        return new Turn(order.number(), ++turns, retry);
     }
 
     /**

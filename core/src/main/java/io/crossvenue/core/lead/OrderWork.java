@@ -42,8 +42,8 @@ final class OrderWork {
     Turn turn;
     /** Null unless a share of it waits for a better price. */
     WaitingShares.@Nullable Share share;
-    /** Whether it has claimed size that it will take once its resting child is back. */
-    boolean moving;
+    /** Until when it claims size that it will take once its resting child is back, if it does. */
+    long movingUntilNs = NEVER;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */
     @Nullable
     Own reserved;

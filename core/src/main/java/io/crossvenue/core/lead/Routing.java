@@ -94,6 +94,7 @@ final class Routing {
                 reserved,
                 new HeldBackOrders(liquidity, time, decisions.reviews),
                 aside,
+                time,
                 events);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
@@ -282,7 +283,7 @@ final class Routing {
             } else if (aside.clearWay(order, work, leg, choice)) {
                 Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
                 if (child != null) {
-                    liquidity.claim(child.id(), liquidity.turn(order), order, leg);
+                    liquidity.claim(child.id(), liquidity.turnOfChild(order, leg.book()), order, leg);
                 }
             }
         }

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -97,6 +98,23 @@ class SharedLevelTest {
         assertThat(pricesOf(later)).containsExactly(price);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 5", "false, 300"})
+    void itIsFreeOnceThatOrderIsCancelledOrItsVenueIsLateToAnswer(boolean cancelled, int millis) {
+        long resting = shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(5);
+        assertThat(shard.a.cancels).hasSize(1);
+        long later = shard.buy(TimeInForce.IOC);
+
+        if (cancelled) {
+            shard.cancel(resting);
+        }
+        shard.waitMillis(millis);
+
+        assertThat(pricesOf(later)).containsExactly(5_000);
+    }
+
     @Test
     void aShareThatWaitsForAClaimKeepsItsFallbackFromLaterOrders() {
         shard.a.asks(5_000, 100);
@@ -122,6 +140,25 @@ class SharedLevelTest {
         shard.b.asks(5_100, 100);
         long first = shard.buy(TimeInForce.IOC);
         long second = shard.buy(TimeInForce.IOC);
+
+        shard.cancel(first);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(second)).containsExactly(5_000);
+    }
+
+    /** With nothing else on offer the later order would end short, and otherwise it would pay more. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 100})
+    void itWaitsForTheEarlierOrdersSecondTryToo(long dearer) {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, dearer);
+        long first = shard.buy(TimeInForce.IOC);
+        long second = shard.buy(TimeInForce.IOC);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+        assertThat(pricesOf(first)).containsExactly(5_000, 5_000);
 
         shard.cancel(first);
         shard.a.reports(ChildState.REJECTED, 0);

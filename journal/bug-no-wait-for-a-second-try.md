@@ -1,0 +1,16 @@
+# An order did not wait for an earlier order's second try
+
+**Found by** the audit, in campaign seeds 9300573 (at `7a802f04`) and 10002272 (at `d0269144`).
+
+**How it showed.** An `ioc` order waited while an earlier order's child was aimed at the only size within its limit. That child was lost or rejected, and the earlier order sent another.
+The waiting order ended at once with nothing. The second child failed too, and the size stayed on the book.
+
+**Cause.** An order doubts only the claims that were made before its own turn. A retry had a new turn, so its claim counted as certain.
+
+**Fix.** A child is a retry if its order's last child on that venue failed or is unanswered. Every newer order doubts a retry's claim, within the same 2 s.
+
+**What failed.** Doubting every child of an older order. Each order of a crowd would then wait for the one before it, a round trip apiece, and two of `SharedLevelTest`'s cases showed that.
+
+**Cost.** One more round trip of waiting for each retry.
+
+**Test.** `SharedLevelTest.itWaitsForTheEarlierOrdersSecondTryToo`.
