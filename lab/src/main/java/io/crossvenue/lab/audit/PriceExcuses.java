@@ -1,0 +1,150 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Parent.Child;
+import io.crossvenue.lab.audit.PriceCheck.Miss;
+import io.crossvenue.lab.audit.PriceCheck.Side;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** What the desk's own children did to the books, and how much of a price that was passed over they explain. */
+final class PriceExcuses {
+    /** How long the desk's resting child may seem to be there after its end, if the report is late. */
+    private static final long OWN_LINGERS_MICROS = 5_000_000;
+
+    /** How long an order may keep size for a child that it has yet to send. */
+    private static final long CLAIM_MICROS = 2_000_000;
+
+    private final RunFacts run;
+    /** Whether the venue records that side's best price. */
+    private final Predicate<Side> recorded;
+
+    private final Map<Side, Map<Long, Spans>> ownByPrice = new HashMap<>();
+    private final Map<Side, NavigableMap<Long, List<Take>>> taken = new HashMap<>();
+    /** The desk's takers that found less than they came for, by when they ended. */
+    private final Map<Side, NavigableMap<Long, List<Shortfall>>> shortfalls = new HashMap<>();
+
+    /** When the desk's resting children were cancelled. */
+    private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
+
+    private record Take(long submittedAt, long size) {}
+
+    private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {}
+
+    PriceExcuses(RunFacts run, Predicate<Side> recorded) {
+        this.run = run;
+        this.recorded = recorded;
+    }
+
+    void add(Child child, long submittedAt) {
+        Side own = new Side(child.order.venue, child.order.contract, child.order.buy);
+        if (!child.order.ioc && recorded.test(own)) {
+            ownByPrice
+                    .computeIfAbsent(own, first -> new HashMap<>())
+                    .computeIfAbsent(child.order.price, first -> new Spans())
+                    .add(child.order.t, child.done == null ? Spans.FOR_EVER : child.done.t + OWN_LINGERS_MICROS);
+        }
+        Side opposite = new Side(own.venue(), own.contract(), !own.bid());
+        Line done = child.done;
+        if (done != null && done.status.equals("cancelled")) {
+            if (!child.order.ioc && recorded.test(own)) {
+                cancelled
+                        .computeIfAbsent(own, first -> new TreeMap<>())
+                        .computeIfAbsent(done.t, first -> new ArrayList<>())
+                        .add(child);
+            } else if (child.order.ioc && recorded.test(opposite)) {
+                shortfalls
+                        .computeIfAbsent(opposite, first -> new TreeMap<>())
+                        .computeIfAbsent(done.t, first -> new ArrayList<>())
+                        .add(new Shortfall(
+                                submittedAt, child.order.t, done.t, child.order.price, child.size - child.filled));
+            }
+        }
+        for (Line fill : child.fills) {
+            if (recorded.test(opposite) && fill.t <= child.arrivedAt()) {
+                taken.computeIfAbsent(opposite, first -> new TreeMap<>())
+                        .computeIfAbsent(fill.t, first -> new ArrayList<>())
+                        .add(new Take(submittedAt, fill.size));
+            }
+        }
+    }
+
+    /** Call it once every child has been added. */
+    long explainedSize(Miss miss) {
+        return takenByOthers(miss) + snatchedFromEarlierOrders(miss) + betteredAfterSteppingAside(miss);
+    }
+
+    boolean behindOwn(Miss miss) {
+        return ownByPrice.getOrDefault(miss.side(), Map.of()).entrySet().stream()
+                .anyMatch(own -> (miss.side().bid()
+                                ? own.getKey() >= miss.best().price()
+                                : own.getKey() <= miss.best().price())
+                        && own.getValue().meets(miss.from(), miss.until()));
+    }
+
+    /**
+     * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what an earlier
+     * order took just afterwards was that order's to take.
+     */
+    private long takenByOthers(Miss miss) {
+        return Stream.concat(
+                        within(taken, miss.side(), miss.from(), miss.until()),
+                        within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
+                                .filter(take -> take.submittedAt < miss.submit().ackedAt))
+                .mapToLong(Take::size)
+                .sum();
+    }
+
+    /** An earlier order's child was on its way to the size, and missed it only because a later order's got there first. */
+    private long snatchedFromEarlierOrders(Miss miss) {
+        return within(shortfalls, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
+                .filter(child -> child.submittedAt < miss.submit().ackedAt
+                        && child.readAt < miss.until()
+                        && child.endedAt - child.readAt
+                                <= run.venue(miss.side().venue()).answerMicros()
+                        && (miss.side().bid()
+                                ? child.price <= miss.best().price()
+                                : child.price >= miss.best().price()))
+                .mapToLong(child -> Math.min(
+                        child.size,
+                        within(taken, miss.side(), miss.until(), child.endedAt + 1)
+                                .filter(take -> take.submittedAt >= miss.submit().ackedAt)
+                                .mapToLong(Take::size)
+                                .sum()))
+                .max()
+                .orElse(0);
+    }
+
+    /** A share waited for a colleague to leave that book, and then found a price that was at least as good. */
+    private long betteredAfterSteppingAside(Miss miss) {
+        long leftAt = within(cancelled, miss.side(), miss.submit().t, miss.until())
+                .filter(own -> own.order.t < miss.submit().t
+                        && (miss.side().bid()
+                                ? own.order.price >= miss.submit().price
+                                : own.order.price <= miss.submit().price))
+                .mapToLong(own -> Objects.requireNonNull(own.done).t)
+                .min()
+                .orElse(Long.MAX_VALUE);
+        long surplus = miss.best().withinLimit(miss.submit()) - miss.best().fee();
+        List<Line> later = miss.parent().children.stream()
+                .filter(child -> child.order.t > leftAt)
+                .flatMap(child -> child.fills.stream())
+                .toList();
+        return miss.parent().filled() == miss.submit().size
+                        && later.stream().allMatch(fill -> miss.submit().surplus(fill) >= surplus * fill.size)
+                ? later.stream().mapToLong(fill -> fill.size).sum()
+                : 0;
+    }
+
+    private static <T> Stream<T> within(
+            Map<Side, NavigableMap<Long, List<T>>> bySide, Side side, long from, long until) {
+        return bySide.getOrDefault(side, new TreeMap<>()).subMap(from, until).values().stream()
+                .flatMap(List::stream);
+    }
+}
