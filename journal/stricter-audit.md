@@ -61,6 +61,11 @@ Of campaign seeds 8200001 to 8200900 at `36cdf03d`, 898 passed.
 | 8200518 | `repeat-not-recognised`, `orphan` | The simulator lowered the retention to 2 s, and a trader's repeat with no `enterBy` then came for an order that had ended over 3 s before. Such a repeat is a new order. | Traders send no late repeat once the retention is short. `ShortRetention` sends its own, and judges them by their age. |
 | 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, and five children of 19 or fewer would have kept its limit. | The check was right, and [the router is mended](bug-level-taken-whole-or-not-at-all.md). |
 
-## Two more, not yet traced
+## Two more
 
-Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. Seeds 9300573 and 9300686 fail `price-passed-over`, each for one order that was left short.
+Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. The other two failed `price-passed-over`, each for one order that was left short.
+
+| Seed | What the records show | Now |
+|---|---|---|
+| 9300573 | The order ended while an earlier order's second child was on its way, and that child failed too. | The check was right, and [the router is mended](bug-no-wait-for-a-second-try.md). |
+| 9300686 | An order of 1,000 ms sent 77 to the cheapest venue, which lost the child. That venue's status lags by 1,500 ms, so until then a lost child and a lost report of its fill look the same. To send the 77 elsewhere might have overfilled. | The check was wrong. Such a child now counts as filled at its own price, so the choice of its venue is still judged, and any other size left unfilled is still a loss. |

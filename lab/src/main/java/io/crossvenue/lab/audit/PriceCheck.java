@@ -1,5 +1,6 @@
 package io.crossvenue.lab.audit;
 
+import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -135,17 +136,19 @@ final class PriceCheck {
     }
 
     /** What the order would have gained by taking it. A contract that it left unfilled is a loss, even at its very limit. */
-    private static long loss(Parent parent, Line submit, Standing best) {
+    private long loss(Parent parent, Line submit, Standing best) {
         long withinLimit = best.withinLimit(submit);
         if (best.size == 0 || withinLimit < best.worstFee) {
             return 0;
         }
-        if (parent.filled() < submit.size) {
+        List<Line> fills = new ArrayList<>(parent.fills());
+        parent.children.stream().filter(child -> lostForGood(child, submit)).forEach(child -> fills.add(asFill(child)));
+        if (fills.stream().mapToLong(fill -> fill.size).sum() < submit.size) {
             return LOSS_MIN_MICROS;
         }
         long loss = 0;
         long left = best.size;
-        for (Line fill : parent.fills()) {
+        for (Line fill : fills) {
             long size = Math.min(left, fill.size);
             long gain = (withinLimit - best.fee - submit.surplus(fill) / fill.size) * size - ROUNDING_MICROS;
             if (gain > 0) {
@@ -154,5 +157,23 @@ final class PriceCheck {
             }
         }
         return loss;
+    }
+
+    /** Its venue could not say that it was lost before the order's time was up. To send its size again might have overfilled. */
+    private boolean lostForGood(Child child, Line submit) {
+        return child.done != null
+                && child.done.status.equals("lost")
+                && child.order.t + run.venue(child.order.venue).statusLagMicros() >= submit.tradesUntil();
+    }
+
+    /** The order is still judged by the price that it chose. The fee is known only if that was its venue's best price. */
+    private Line asFill(Child child) {
+        Line order = child.order;
+        Standing best = standing(new Side(order.venue, order.contract, !order.buy), order.t, order.t);
+        Line fill = new Line();
+        fill.price = order.price;
+        fill.size = child.size;
+        fill.fee = best != null && best.price == order.price ? best.fee * child.size : 0;
+        return fill;
     }
 }

@@ -131,6 +131,11 @@ final class VenueFacts {
     }
 
     /** The most that it has been. */
+    long statusLagMicros() {
+        return statusLagMicros;
+    }
+
+    /** The most that it has been. */
     long feedLagMicros() {
         return feedLagMicros;
     }

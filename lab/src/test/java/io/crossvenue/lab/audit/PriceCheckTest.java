@@ -45,6 +45,17 @@ class PriceCheckTest {
                 named(
                         "its better fills were sent before the colleague left",
                         betterChild(colleagueLeaves(), 5_002, false).report(5_010, "L", "filled", 100)),
+                named("its lost child could have been settled in time", losesChild("0.50", 100, 900)),
+                named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
+                named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
+                named(
+                        "its lost child was for a worse fee",
+                        losesChild("0.50", 100, 1_500)
+                                .line(
+                                        "venues/alder.jsonl",
+                                        7_000,
+                                        "best",
+                                        "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.02','worstFee':'0.02','from':0")),
                 named("the earlier order's child had long been stuck", snatched(100, 4_952, 6_900)),
                 named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
@@ -73,6 +84,7 @@ class PriceCheckTest {
                 named("a later order got there just ahead of an earlier one's child", snatched(100, 5_008)),
                 named("a share did better after a colleague had left", secondRound(colleagueLeaves(), "0.50")),
                 named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
+                named("its time was up before a lost child could be settled", losesChild("0.50", 100, 1_500)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -146,6 +158,17 @@ class PriceCheckTest {
                     .done(5_009, "alder", "L-3", "filled");
         }
         return records.line("venues/birch.jsonl", 6_000, "best", keys);
+    }
+
+    /** The order works for a second. */
+    private static RunRecords losesChild(String price, long size, long statusLagMs) {
+        String terms = "'finality':'ordered','expiry':'none','statusLagMicros':" + statusLagMs * 1_000;
+        String keys = "'contract':'C0','side':'buy','price':'%s','timeInForce':'ioc','size':%d".formatted(price, size);
+        return offer(submitted(IOC + ",'workForMs':1000"), "0.50", 4_000, 7_000)
+                .line("venues/alder.jsonl", 0, "state", terms)
+                .venue(5_002, "alder", "order", "L-1", keys)
+                .done(5_003, "alder", "L-1", "lost")
+                .report(6_510, "L", "cancelled", 0);
     }
 
     private static RunRecords colleagueLeaves() {
