@@ -11,4 +11,4 @@ A session remembers its last 1,000 refused ClOrdIDs as names of their orders. A 
 
 **Cost.** A commit for each unknown ClOrdID, and at most 2,500 of them for a trader on a shard in 3 minutes.
 
-**Tests.** In `RequestOrderTest`: `anOrderThatWasCalledUnknownNeverEntersButALaterMessageDoes` and `anOrderIsNotCalledUnknownUnlessThatCanBeSaved`. Also `RefusedNameTest.aRefusedReplacementStillNamesItsOrder`.
+**Tests.** In `RequestOrderTest`: `anOrderThatWasCalledUnknownNeverEntersButALaterMessageDoes` and `anOrderIsNotCalledUnknownUnlessThatCanBeSaved`. Also `RefusedNameTest.aRefusedReplacementNamesItsOrderUntilTheRefusalIsRead`.

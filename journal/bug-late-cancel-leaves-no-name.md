@@ -10,4 +10,4 @@
 
 **Cost.** Those refusals now take a TestRequest and two shared commits on shard 0, and count among a trader's last 1,000 names.
 
-**Test.** `RefusedNameTest.soDoesOneThatCameTooLateOrBehindAnother`. The stale cancel's name has no test.
+**Test.** `RefusedNameTest.norIsOneThatCameTooLateOrBehindAnother`. The stale cancel's name has no test.

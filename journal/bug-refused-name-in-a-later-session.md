@@ -24,3 +24,5 @@ Both are mended in the same way. So a cancel that names its order by a refused C
 Replacements and status requests set none there, since a chain of refused replacements would use up that share.
 
 **Tests.** `RefusedNameTest`, `TombstoneTest.soDoesTheNameOfARefusedReplacement` and `RefusedNamesTest`.
+
+**Since then** a refused name [serves only its own session, until the refusal is read](bug-refused-name-outlives-its-refusal.md). The tests have changed with it, and none is marked.

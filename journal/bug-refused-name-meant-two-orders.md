@@ -22,3 +22,5 @@ In the session that refused it, a name still serves every replacement until that
 **Cost.** A commit on shard 0 after OrdStatus 8 for an order. One API thread's share it, and the answer does not wait. After a failover, a replacement that names a refused one and asks for more must be sent again.
 
 **Tests.** `ReusedNameTest`. `RefusedNameTest.aHeldOrderThatWasGivenARefusedNameDoesNotOutliveItsCancel` had expected the old order to end too, and now expects it to be spared.
+
+**Since then** a refused name [serves only its own session, until the refusal is read](bug-refused-name-outlives-its-refusal.md). The tests have changed with it, and none is marked.

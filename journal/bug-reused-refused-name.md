@@ -29,3 +29,5 @@ These cases are marked in `ReusedNameTest`. A replacement [can no longer raise](
 A cancel that was refused as a session's 10,001st request left no name, and one that found no leader left none for a later session.
 
 **Tests.** In `RefusedNameTest`: `anotherEnginesRequestForAHeldOrderThatWasGivenARefusedNameSparesTheOldOrder` and those after it.
+
+**Since then** a refused name [serves only its own session, until the refusal is read](bug-refused-name-outlives-its-refusal.md). The tests have changed with it, and none is marked.

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.RequestTurns.Turn;
+import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
@@ -68,10 +69,18 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
         turn.stepAside().run();
         afterReports(target, () -> {
             if (!message.origin().id().equals(order.timeline().cancelId())) {
-                keepName(new OrderRef.ByKey(order.key()));
+                keepName(new OrderRef.ById(order.id()));
             }
             turn.done().run();
         });
+    }
+
+    private void keepName(@Nullable ReportedOrder reported, Refusal refusal) {
+        if (reported != null) {
+            keepName(new OrderRef.ById(reported.order().id()));
+        } else if (!Answers.meansUnknown(refusal)) {
+            keepName(subject.root());
+        }
     }
 
     private void keepName(OrderRef order) {
@@ -102,20 +111,15 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
         if (ClusterRequests.passing(refusal)) {
             tell(reported, refusal);
-        } else if (reported == null) {
-            request.refuse(null, refusal, turn, null);
         } else {
-            OrderRef order = new OrderRef.ByKey(reported.order().key());
-            request.refuse(reported, refusal, turn.andOnceDone(() -> keepName(order)), null);
+            request.refuse(reported, refusal, turn.andOnceDone(() -> keepName(reported, refusal)), null);
         }
     }
 
     /** A passing refusal sends the engine to another router, so it does not wait for its name to be saved. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
         request.sessionContext().answers().rejectChange(message, reported, refusal);
-        if (ClusterRequests.passing(refusal)) {
-            keepName(subject.root());
-        }
+        keepName(reported, refusal);
         turn.done().run();
     }
 

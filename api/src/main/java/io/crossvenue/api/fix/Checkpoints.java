@@ -105,10 +105,6 @@ final class Checkpoints {
                 .toList());
     }
 
-    String senderCompId() {
-        return id.senderCompId();
-    }
-
     /** Where the stream of orders goes on from. */
     Cursor from() {
         return from;

@@ -244,7 +244,6 @@ final class OrderEntry {
         if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
             sessionContext.host().count(FixEvent.STALE_REQUEST);
         }
-        sessionContext.dropRefusedName(key);
         reject(sessionContext, request, refusal);
         finish();
     }

@@ -7,37 +7,18 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
-record OrderFinder(Front front, Trader trader, String senderCompId) {
+record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
     /** It never fails. */
     CompletableFuture<Subject> trace(OrderRef ref) {
-        return orElse(find(ref).thenApply(order -> found(ref, order, false)), () -> traceRefusedName(ref))
+        return find(ref)
+                .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true))
                 .exceptionally(failure -> new Subject(ref, ref, !isPassing(failure)));
-    }
-
-    /** Without shard 0 it still counts as traced, so that it holds up no other order. Dates keep replacements in order. */
-    private CompletableFuture<Subject> traceRefusedName(OrderRef ref) {
-        Subject unsettled = new Subject(ref, ref, true, true);
-        Deque<OrderRef> names = new ArrayDeque<>(List.of(ref));
-        return behindRefusedName(ref, names, name -> notFound()).handle((order, failure) -> {
-            if (failure == null) {
-                // A cancel must come the same way again, to keep out held orders with the names in between.
-                return names.size() > 2 ? unsettled : found(ref, order, true);
-            }
-            return names.size() == 1 && isNotFound(failure) ? new Subject(ref, ref, true) : unsettled;
-        });
-    }
-
-    private static Subject found(OrderRef ref, Order order, boolean refusedElsewhere) {
-        return new Subject(ref, new OrderRef.ByKey(order.key()), true, refusedElsewhere);
     }
 
     private static boolean isPassing(Throwable failure) {
@@ -58,69 +39,67 @@ record OrderFinder(Front front, Trader trader, String senderCompId) {
     }
 
     /**
-     * The order that a refused request was for. That request may have named another refused one, but an order that has a
-     * name always comes first.
-     *
-     * @param names gains each name on the way, at its front
-     * @param lastTry is asked about each name that no order has, before it is taken for a refused one
-     */
-    private CompletableFuture<Order> behindRefusedName(
-            OrderRef ref, Deque<OrderRef> names, Function<OrderRef, CompletableFuture<Order>> lastTry) {
-        if (!(ref instanceof OrderRef.ByKey byKey)) {
-            return notFound();
-        }
-        return front.refusedName(byKey.key())
-                .thenCompose(name -> name.serves(senderCompId)
-                        ? follow(name.order(), names, lastTry)
-                        : follow(name.order(), new ArrayDeque<>(names), other -> notFound())
-                                .thenApply(old -> {
-                                    throw new Refusal(
-                                            Refusal.Kind.CONFLICT,
-                                            "no order has this ClOrdID. " + name.readBy()
-                                                    + " used it for a refused change of order " + old.id()
-                                                    + ", which is unchanged; if you mean that one, give its OrderID(37)");
-                                }));
-    }
-
-    private CompletableFuture<Order> follow(
-            OrderRef ref, Deque<OrderRef> names, Function<OrderRef, CompletableFuture<Order>> lastTry) {
-        if (names.contains(ref)) {
-            return notFound();
-        }
-        names.addFirst(ref);
-        return firstOf(
-                List.of(() -> find(ref), () -> lastTry.apply(ref), () -> behindRefusedName(ref, names, lastTry)));
-    }
-
-    /**
      * The order that a request means. A trader takes "unknown order" as final, so this fails with {@code NOT_FOUND} only
      * once nothing that was sent before the request, and is still held up somewhere, can take any of its names.
      */
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
-        // What the name may mean, farthest first.
-        Deque<OrderRef> names = new ArrayDeque<>(List.of(subject.root(), subject.named()));
         boolean indirect = !subject.root().equals(subject.named());
-        boolean askShard0 = subject.refusedElsewhere() || !subject.traced();
-        // A new order that was given a refused name must not outlive a cancel, which goes on even if that fails.
-        Function<OrderRef, CompletableFuture<Order>> lastTry =
-                name -> origin.type().equals("F")
-                        ? keepOut(name, origin).exceptionallyCompose(failure -> notFound())
-                        : notFound();
         List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
         steps.add(() -> find(subject.named()));
         if (indirect) {
-            steps.add(() -> lastTry.apply(subject.named()));
+            steps.add(() -> keepOutIfCancelled(subject.named(), origin));
             steps.add(() -> find(subject.root()));
         }
-        if (askShard0) {
-            steps.add(() -> lastTry.apply(subject.root()));
-            steps.add(() -> behindRefusedName(subject.root(), names, lastTry));
+        if (!subject.sentHere() && subject.root() instanceof OrderRef.ByKey root) {
+            steps.add(() -> failIfRefused(root.key(), origin));
         }
-        steps.add(() -> firstOf(names.stream()
-                .distinct()
-                .<Supplier<CompletableFuture<Order>>>map(name -> () -> keepOut(name, origin))
-                .toList()));
+        steps.add(() -> keepOut(subject.root(), origin));
+        if (indirect) {
+            steps.add(() -> keepOut(subject.named(), origin));
+        }
         return firstOf(steps);
+    }
+
+    /**
+     * The trader may mean the refused request's order, or a new one that was given the same ClOrdID and is held up. No router
+     * can tell which, so the first is neither changed nor called unknown.
+     */
+    private CompletableFuture<Order> failIfRefused(OrderKey key, Origin origin) {
+        return refusedNames
+                .find(key)
+                .<Order>thenApply(name -> {
+                    throw new Refusal(
+                            Refusal.Kind.CONFLICT,
+                            "no order has ClOrdID " + key.clientOrderId() + ". It was that of a refused change of "
+                                    + describe(name.order())
+                                    + ", which is unchanged; give the order's OrderID(37) or a ClOrdID that was accepted");
+                })
+                .exceptionallyCompose(failure -> isNotFound(failure)
+                        ? notFound()
+                        : firstOf(List.of(
+                                () -> cancelledByAnEarlierCopy(key, origin),
+                                () -> keepOutIfCancelled(new OrderRef.ByKey(key), origin),
+                                () -> CompletableFuture.failedFuture(failure))));
+    }
+
+    /** That copy may have come while the refused name still served. */
+    private CompletableFuture<Order> cancelledByAnEarlierCopy(OrderKey key, Origin origin) {
+        return origin.type().equals("F") && origin.resent()
+                ? front.order(trader, new OrderRef.ByKey(key.ofCancel(origin.id())))
+                : notFound();
+    }
+
+    private static String describe(OrderRef order) {
+        return order instanceof OrderRef.ByKey byKey
+                ? "ClOrdID " + byKey.key().clientOrderId()
+                : "order " + ((OrderRef.ById) order).orderId();
+    }
+
+    /** A new order that was given a refused name must not outlive a cancel, which goes on even if this fails. */
+    private CompletableFuture<Order> keepOutIfCancelled(OrderRef ref, Origin origin) {
+        return origin.type().equals("F")
+                ? keepOut(ref, origin).exceptionallyCompose(failure -> notFound())
+                : notFound();
     }
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */

@@ -22,8 +22,8 @@ final class RefusedNameSaver {
     private final Front front;
     private final Loop loop;
     private final Deque<Batch> waiting = new ArrayDeque<>();
-    /** What each name that is being tried was last used for. */
-    private final Map<OrderKey, RefusedNames.Name> latest = new HashMap<>();
+    /** Names whose refusals have been told already. */
+    private final Map<OrderKey, RefusedNames.Name> unsaved = new HashMap<>();
 
     private boolean saving;
     private int retrying;
@@ -35,36 +35,31 @@ final class RefusedNameSaver {
         this.loop = loop;
     }
 
-    /** Tries until the name is saved or has been used again, unless too many others are being tried. */
+    /** As {@link Front#refusedName}, and it also knows the names that are still being tried. */
+    CompletableFuture<RefusedNames.Name> find(OrderKey key) {
+        RefusedNames.Name name = unsaved.get(key);
+        return name == null ? front.refusedName(key) : CompletableFuture.completedFuture(name);
+    }
+
+    /** Tries until the name is saved, unless too many others are being tried. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void keep(RefusedNames.Name name, Runnable saved) {
-        CompletableFuture<Boolean> attempt = save(name);
-        if (name.readBy().isEmpty()) {
-            latest.put(name.key(), name);
-        }
-        attempt.thenAccept(done -> {
-            if (done || retrying >= BATCH_MAX * BATCHES_MAX / 2) {
-                latest.remove(name.key(), name);
-                if (done) {
-                    saved.run();
-                }
+    void keep(RefusedNames.Name name) {
+        unsaved.put(name.key(), name);
+        save(name).thenAccept(saved -> {
+            if (saved || retrying >= BATCH_MAX * BATCHES_MAX / 2) {
+                unsaved.remove(name.key());
                 return;
             }
             retrying++;
             loop.schedule(RETRY_NS, () -> {
                 retrying--;
-                if (!name.readBy().isEmpty() || name.equals(latest.get(name.key()))) {
-                    keep(name, saved);
-                }
+                keep(name);
             });
         });
     }
 
     /** Tells whether the name was saved. */
     CompletableFuture<Boolean> save(RefusedNames.Name name) {
-        if (name.readBy().isEmpty()) {
-            latest.remove(name.key());
-        }
         if (waiting.isEmpty() || waiting.getLast().names.size() == BATCH_MAX) {
             if (waiting.size() == BATCHES_MAX) {
                 return CompletableFuture.completedFuture(false);

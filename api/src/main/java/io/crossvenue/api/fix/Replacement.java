@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.RequestTurns.Turn;
+import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
@@ -115,7 +116,7 @@ final class Replacement {
                 : date;
     }
 
-    /** A stale replacement, or one that may mean another order, is taken only if it asks for less, which like a cancel is safe at any time. */
+    /** A stale replacement is taken only if it asks for less, which like a cancel is safe at any time. */
     private void checkStillWanted(Order order, Amendment amendment) {
         boolean mayBeOvertaken = !sessionContext.resent().followsLast(message, order);
         if (order.amendments().contains(amendment)) {
@@ -129,12 +130,6 @@ final class Replacement {
         } else if (mayBeOvertaken) {
             throw stale("the order was replaced by " + ResentReplacements.lastIdOf(order)
                     + ", perhaps after this was first sent");
-        } else if (widens && subject.isGuess(order)) {
-            throw new Refusal(
-                    Refusal.Kind.NOT_ALLOWED,
-                    "OrigClOrdID(41) goes back to a request that was refused in another session. To raise the size or"
-                            + " widen the limit of order " + order.id() + ", give its OrderID(37) or ClOrdID "
-                            + ResentReplacements.lastIdOf(order));
         }
     }
 
@@ -159,7 +154,7 @@ final class Replacement {
                         () -> sessionContext.finder().keepOut(own, origin),
                         true,
                         named -> {
-                            if (reported != null && reported.order().id().equals(named.id()) && isSavedIn(named)) {
+                            if ((reported == null || reported.order().id().equals(named.id())) && isSavedIn(named)) {
                                 saved(named, false);
                             } else {
                                 tell.run();
@@ -168,7 +163,7 @@ final class Replacement {
                         (keptOut, doubted) -> tell.run());
     }
 
-    /** The engine may name the order by this ClOrdID in its next session, so the refusal waits until that can be traced. */
+    /** The engine may use this ClOrdID in its next session, so the refusal waits until every router can know of it. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
         boolean passing = ClusterRequests.passing(refusal);
         Runnable again = () -> {
@@ -179,18 +174,15 @@ final class Replacement {
                 sessionContext.calls().retry(() -> tell(reported, refusal));
             }
         };
-        if (reported == null && !passing) {
+        if (reported == null && Answers.meansUnknown(refusal)) {
             request.refuse(null, refusal, turn, again);
             return;
         }
         OrderRef order = reported == null
                 ? subject.root()
-                : new OrderRef.ByKey(reported.order().key());
+                : new OrderRef.ById(reported.order().id());
         sessionContext.saveRefusedName(
-                sessionContext.ownKey(message),
-                order,
-                told -> request.refuse(reported, refusal, turn.andOnceDone(told), again),
-                again);
+                sessionContext.ownKey(message), order, () -> request.refuse(reported, refusal, turn, again), again);
     }
 
     private boolean isSavedIn(Order order) {

@@ -52,24 +52,20 @@ final class Room implements CutOff.Listener {
 
     @Override
     public void from(List<Integer> shards) {
-        if (!lacksShard0()) {
+        if (!apiThread.front().lacksShard0()) {
             sendAway(shards);
         } else if (!inquiring) {
             inquire();
         }
     }
 
-    private boolean lacksShard0() {
-        return !apiThread.front().leaderInReach(0);
-    }
-
     /** If shard 0 is down, no router can open another session, and these ones can still cancel on the other shards. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void inquire() {
-        inquiring = lacksShard0() && !clients.isEmpty();
+        inquiring = apiThread.front().lacksShard0() && !clients.isEmpty();
         if (inquiring) {
             apiThread.front().othersReachShard0().thenAccept(reached -> {
-                if (reached && lacksShard0()) {
+                if (reached && apiThread.front().lacksShard0()) {
                     inquiring = false;
                     sendAway(List.of(0));
                 } else {

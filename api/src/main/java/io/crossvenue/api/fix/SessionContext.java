@@ -34,7 +34,7 @@ record SessionContext(
         ResentReplacements resent,
         RefusedNameSaver refusedNames) {
     OrderFinder finder() {
-        return new OrderFinder(front, trader, checkpoints.senderCompId());
+        return new OrderFinder(front, trader, refusedNames);
     }
 
     OrderKey ownKey(ApplicationRequest.Change request) {
@@ -45,43 +45,27 @@ record SessionContext(
         return new OrderKey(trader.name(), target.symbol(), clOrdId);
     }
 
-    /**
-     * Lets later sessions name the order by a refused request's ClOrdID.
-     *
-     * @param saved is given a task, which it runs once the refusal has been sent
-     */
+    /** Saves a refused request's ClOrdID, so that no session answers "unknown order" to a request that names it. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void saveRefusedName(OrderKey name, OrderRef order, Consumer<Runnable> saved, Runnable unsaved) {
+    void saveRefusedName(OrderKey name, OrderRef order, Runnable saved, Runnable unsaved) {
         if (namesItself(name, order)) {
-            calls.tasks().run(() -> saved.accept(() -> {}));
+            calls.tasks().run(saved);
             return;
         }
         refusedNames
                 .save(new RefusedNames.Name(name, order))
-                .thenAccept(done ->
-                        calls.tasks().run(done ? () -> saved.accept(() -> noteIfRead(name, order)) : unsaved));
+                .thenAccept(done -> calls.tasks().run(done ? saved : unsaved));
     }
 
     /** The same for a refusal that has been sent already. The name is saved as soon as it can be, even after the session's end. */
     void keepRefusedName(OrderKey name, OrderRef order) {
         if (!namesItself(name, order)) {
-            refusedNames.keep(
-                    new RefusedNames.Name(name, order), () -> calls.tasks().run(() -> noteIfRead(name, order)));
+            refusedNames.keep(new RefusedNames.Name(name, order));
         }
-    }
-
-    /** A new order has this ClOrdID, so it no longer stands for the order of a refused request. */
-    void dropRefusedName(OrderKey name) {
-        refusedNames.keep(RefusedNames.Name.taken(name), () -> {});
     }
 
     private static boolean namesItself(OrderKey name, OrderRef order) {
         return order.equals(new OrderRef.ByKey(name));
-    }
-
-    private void noteIfRead(OrderKey name, OrderRef order) {
-        RefusedNames.Name read = new RefusedNames.Name(name, order, checkpoints.senderCompId());
-        calls.tasks().session().onceAllRead(() -> refusedNames.keep(read, () -> {}));
     }
 
     /** Tells all that is new in this state of an order, and then runs the answer about it. No later request waits for its reader. */

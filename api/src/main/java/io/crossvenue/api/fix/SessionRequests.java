@@ -40,7 +40,7 @@ final class SessionRequests {
         this.connection = connection;
         lastToken = connection >>> 1;
         requests = new RequestTurns(tasks);
-        names = new OrderNames(sessionContext.finder(), sessionContext.reportedOrders());
+        names = new OrderNames(sessionContext.finder(), sessionContext.reportedOrders(), tasks.session());
     }
 
     int unfinished() {
@@ -53,11 +53,15 @@ final class SessionRequests {
         cancels.forEach(cancel -> leftCancels.carryOut(sessionContext.finder(), cancel, callsEnded));
     }
 
-    /** A change is refused unread. A cancel right behind it is still taken, and may name it. Gives the order that it was for. */
-    CompletableFuture<OrderRef> passOver(OrderKey own, OrderTarget target) {
+    /**
+     * A change is refused unread. A cancel right behind it is still taken, and may name it.
+     *
+     * @return the task to run once the refusal has been sent
+     */
+    Runnable passOver(OrderKey own, OrderTarget target) {
         CompletableFuture<Subject> about = trace(target);
         names.give(own, about).run();
-        return about.thenApply(Subject::root);
+        return () -> names.expireOnceRead(own, about);
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */
@@ -95,18 +99,12 @@ final class SessionRequests {
         OrderEntry entry = new OrderEntry(sessionContext, order, key, ++lastToken);
         OrderRef ref = new OrderRef.ByKey(key);
         entries.computeIfAbsent(ref, unused -> new ArrayDeque<>()).add(entry);
-        boolean reused = names.standsForAnother(key);
         Runnable named = names.give(key, about);
         Runnable answered = () -> {
             named.run();
             entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
         };
-        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, turn) -> {
-            if (reused) {
-                sessionContext.dropRefusedName(key);
-            }
-            entry.start(turn);
-        }));
+        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, turn) -> entry.start(turn)));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -121,7 +119,7 @@ final class SessionRequests {
                 about,
                 noted(
                         replace,
-                        names.give(own, about),
+                        nameChange(own, about),
                         (subject, turn) -> timed.thenAccept(
                                 date -> tasks.run(new Replacement(change, replace, date, subject, turn)::start))));
     }
@@ -132,7 +130,7 @@ final class SessionRequests {
         LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about, change::meantAnother);
         cancels.add(unanswered);
         OrderKey own = sessionContext.ownKey(cancel);
-        Runnable named = names.give(own, about);
+        Runnable named = nameChange(own, about);
         Runnable answered = () -> {
             named.run();
             cancels.remove(unanswered);
@@ -144,6 +142,15 @@ final class SessionRequests {
                 refsOf(own),
                 subject -> giveUpEntries(subject.root(), lastEntry),
                 noted(cancel, answered, (subject, turn) -> new Cancellation(change, cancel, subject, turn).start()));
+    }
+
+    /** Returns the task to run once the cancel or replacement has been answered. */
+    private Runnable nameChange(OrderKey own, CompletableFuture<Subject> about) {
+        Runnable answered = names.give(own, about);
+        return () -> {
+            answered.run();
+            names.expireOnceRead(own, about);
+        };
     }
 
     /** Completes once each NewOrderSingle with this name, up to this token, has been entered or rejected. */

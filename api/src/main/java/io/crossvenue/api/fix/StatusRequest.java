@@ -5,7 +5,6 @@ import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.ApplicationRequest;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
@@ -37,8 +36,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                 sessionContext
                                         .answers()
                                         .rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
-                            } else if (refusal.kind() != Refusal.Kind.NOT_FOUND
-                                    && refusal.kind() != Refusal.Kind.INVALID) {
+                            } else if (!Answers.meansUnknown(refusal)) {
                                 sessionContext
                                         .answers()
                                         .rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());

@@ -12,15 +12,11 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. */
@@ -163,19 +159,22 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
-    /** A cancel or replacement is getting a Reject, which waits for nothing. Its ClOrdID still names its order, if both can be read. */
+    /** A cancel or replacement has got a Reject, which waits for nothing. Its ClOrdID is noted, if that and its order's name can be read. */
     void rejected(Inbound change) {
         try {
             OrderTarget target = OrderTarget.read(change, Tag.ORIG_CL_ORD_ID);
-            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target);
+            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target)
+                    .run();
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
         }
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void keepName(OrderKey own, OrderTarget target) {
-        requests.passOver(own, target).thenAccept(order -> sessionContext.keepRefusedName(own, order));
+    /** As {@link SessionRequests#passOver}, for a refusal that does not wait for its name to be saved. */
+    private Runnable keepName(OrderKey own, OrderTarget target) {
+        Runnable told = requests.passOver(own, target);
+        sessionContext.keepRefusedName(own, target.ref(own.trader()));
+        return told;
     }
 
     /** Requests for shard 0 pile up while it is away, since not even their refusals can be saved. They leave room for the others. */
@@ -192,11 +191,7 @@ final class TradingSession implements Front.StreamListener {
         return unfinished < 2 * REQUESTS_MAX
                 && target != null
                 && sessionContext.front().shardOf(target.symbol()) != 0
-                && lacksShard0();
-    }
-
-    private boolean lacksShard0() {
-        return !sessionContext.front().leaderInReach(0);
+                && sessionContext.front().lacksShard0();
     }
 
     private void pauseInputWhileBusy() {
@@ -219,36 +214,31 @@ final class TradingSession implements Front.StreamListener {
                 sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         if (request instanceof ApplicationRequest.Cancel cancel) {
-            keepName(sessionContext.ownKey(cancel), cancel.target());
+            Runnable told = keepName(sessionContext.ownKey(cancel), cancel.target());
             tell.run(); // Its replay can do no harm, so nothing need be saved first.
+            told.run();
             return;
         }
         // An impossible OrigClOrdID throws here, and must leave the checkpoint free to move on.
-        BiConsumer<Consumer<Runnable>, Runnable> saveName = nameSaving(request);
+        Runnable told = request instanceof ApplicationRequest.Replace replace
+                ? requests.passOver(sessionContext.ownKey(replace), replace.target())
+                : () -> {};
         Runnable answered = checkpoints.began(origin.sequence());
         Runnable unsaved = () -> leaveToAReplay(origin.sequence(), answered, why);
-        saveName.accept(
-                told -> checkpoints.refuse(
-                        origin.sequence(),
-                        () -> {
-                            tell.run();
-                            told.run();
-                            answered.run();
-                        },
-                        unsaved),
+        Runnable refuse = () -> checkpoints.refuse(
+                origin.sequence(),
+                () -> {
+                    tell.run();
+                    told.run();
+                    answered.run();
+                },
                 unsaved);
-    }
-
-    /** Takes the two tasks of {@link SessionContext#saveRefusedName}. Only a replacement has a name to save. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private BiConsumer<Consumer<Runnable>, Runnable> nameSaving(ApplicationRequest request) {
         if (request instanceof ApplicationRequest.Replace replace) {
             OrderKey own = sessionContext.ownKey(replace);
-            CompletableFuture<OrderRef> about = requests.passOver(own, replace.target());
-            return (saved, unsaved) ->
-                    about.thenAccept(order -> sessionContext.saveRefusedName(own, order, saved, unsaved));
+            sessionContext.saveRefusedName(own, replace.target().ref(own.trader()), refuse, unsaved);
+        } else {
+            refuse.run();
         }
-        return (saved, unsaved) -> saved.accept(() -> {});
     }
 
     /** A request can be neither kept nor refused, so the session must end. The checkpoint stays behind the first such one. */
@@ -265,7 +255,7 @@ final class TradingSession implements Front.StreamListener {
 
     /** Without shard 0 this session is its engine's only way to cancel. */
     private void endOnceAnotherCanOpen(String why) {
-        if (lacksShard0()) {
+        if (sessionContext.front().lacksShard0()) {
             tasks.later(ClusterRequests.RETRY_NS, () -> endOnceAnotherCanOpen(why));
         } else {
             tasks.session().end(why);

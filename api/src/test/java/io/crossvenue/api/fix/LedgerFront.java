@@ -90,7 +90,7 @@ final class LedgerFront implements Front {
     boolean sessionsDown;
 
     private final Loop loop;
-    private final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
+    final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
     private final List<Follower> followers = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
     private final List<Runnable> held = new ArrayList<>();
@@ -477,8 +477,8 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public boolean leaderInReach(int shard) {
-        return !outOfReach.contains(shard) && !leaderless.contains(shard);
+    public boolean lacksShard0() {
+        return outOfReach.contains(0) || leaderless.contains(0);
     }
 
     @Override

@@ -1,6 +1,11 @@
 package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Status;
+import java.util.List;
 
 /** Alice's session, and her order {@code a}. */
 abstract class OneOrderFixture {
@@ -23,6 +28,20 @@ abstract class OneOrderFixture {
         other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
         other.take();
         return other;
+    }
+
+    /** No request that uses this name changes an order or is told "unknown order", and the OrderID of {@code a} still serves. */
+    void assertMustNameItsOrder(RawTrader engine, String name) {
+        List<Order> before = List.copyOf(cluster.all());
+        engine.take();
+        engine.send("H", "11=" + name + "|55=RAIN|54=1");
+        engine.send("G", replace("less", "41=" + name, 10));
+        engine.send("F", "11=end|41=" + name + "|55=RAIN|54=1");
+        assertThat(engine.heard(35, 380)).containsExactly("35=j 380=0", "35=j 380=0", "35=j 380=0");
+        assertThat(cluster.all()).containsExactlyElementsOf(before);
+
+        engine.send("F", "11=again|41=" + name + "|37=K001|55=RAIN|54=1");
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
     }
 
     long size() {

@@ -12,12 +12,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** An engine may go on naming an order by a request that was refused. */
+/** A refused request's ClOrdID names its order until its engine has read the refusal, and is not called unknown after that. */
 class RefusedNameTest extends OneOrderFixture {
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aRefusedReplacementStillNamesItsOrder(boolean backToBack) {
+    void aRefusedReplacementNamesItsOrderUntilTheRefusalIsRead(boolean backToBack) {
         enterAndReplace();
+        alice.answersTestRequests = false;
         alice.queue("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         if (!backToBack) {
             bench.settle();
@@ -29,24 +30,74 @@ class RefusedNameTest extends OneOrderFixture {
                 .containsExactly("35=9 37=K001 39=0", "35=8 37=K001 39=0", "35=8 37=K001 39=4");
     }
 
+    @Test
+    void fromThenOnItNamesNone() {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+
+        assertMustNameItsOrder(alice, "g1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"F", "G"})
+    void norIsARequestThatWasRefusedForUsingItCalledUnknown(String type) {
+        enterAndReplace();
+        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice.send(type, replace("g2", "41=g1", 500));
+
+        assertMustNameItsOrder(bench.logOn("alice"), "g2");
+    }
+
+    @Test
+    void norIsOneThatIsStillBeingSaved() {
+        enterAndReplace();
+        cluster.sessionsDown = true;
+        alice.send("G", replace("g1", "41=g0", 500) + "|1=");
+        cluster.sessionsDown = false;
+
+        assertMustNameItsOrder(alice, "g1");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"G, 39=0", "F, 39=4"})
+    void aRequestThatUsedItInTimeGetsItsStatusWhenItIsResent(String type, String status) {
+        enterAndReplace();
+        alice.queue("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        alice.send(type, replace("g2", "41=g1", 50));
+
+        alice = bench.logOn("alice");
+        alice.take();
+        alice.send(type, "97=Y|" + replace("g2", "41=g1", 50));
+
+        assertThat(alice.heard(11, 150, 39)).containsExactly("11=g2 150=I " + status);
+    }
+
+    @Test
+    void aRefusalThatWasLostInAResetNamesItsOrderOnceItsRequestIsResent() {
+        enterAndReplace();
+        String refused = replace("g1", "41=g0", 500).replace("54=1", "54=2");
+        alice.stopReading(true);
+        alice.send("G", refused);
+
+        alice = bench.logOn("alice");
+        alice.queue("G", "97=Y|" + refused);
+        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
     @ParameterizedTest
     @CsvSource({"TOO_FAST, 41=g0", "TOO_FAST, 37=K001|41=other", "UNAVAILABLE, 41=a"})
-    void aCancelInALaterSessionMayNameItsOrderByARefusedReplacement(Refusal.Kind why, String names) {
+    void aLaterSessionDoesNotCallARefusedReplacementUnknown(Refusal.Kind why, String names) {
         enterAndReplace();
         bench.failNext(1, why, false);
         alice.send("G", replace("g1", names, 500));
         assertThat(alice.heard(35)).containsExactly(why == UNAVAILABLE ? "35=j" : "35=9");
-        alice = bench.logOn("alice", alice.cursor);
-        alice.take();
-
-        alice.send("H", "11=g1|55=RAIN|54=1");
-        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(alice.heard(35, 37, 39)).containsExactly("35=8 37=K001 39=0", "35=8 37=K001 39=4");
+        assertMustNameItsOrder(bench.logOn("alice", alice.cursor), "g1");
     }
 
     @Test
-    void soMayOneBehindAChainOfRefusalsThatNoLeaderCouldTrace() {
+    void norTheLastOfAChainOfRefusalsThatNoLeaderCouldTrace() {
         enterAndReplace();
         for (int n = 1; n <= 3; n++) {
             alice = bench.logOn("alice", alice.cursor);
@@ -55,9 +106,7 @@ class RefusedNameTest extends OneOrderFixture {
             assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
             cluster.down = false;
         }
-        bench.logOn("alice").send("F", "11=x|41=g3|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertMustNameItsOrder(bench.logOn("alice"), "g3");
     }
 
     @Test
@@ -74,8 +123,8 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"41=nosuch", "41=g1"})
-    void aNameThatOnlyShard0CanTraceHoldsUpNoOtherRequestAndUndoesNone(String name) {
+    @CsvSource({"41=nosuch, 35=9 11=g2", "41=g1, 35=j 379=g2 380=0"})
+    void aNameThatOnlyShard0CanTraceHoldsUpNoOtherRequestAndUndoesNone(String name, String answer) {
         enterAndReplace();
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         alice = bench.logOn("alice", alice.cursor);
@@ -89,7 +138,7 @@ class RefusedNameTest extends OneOrderFixture {
 
         cluster.sessionsDown = false;
         bench.pass(1);
-        assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g2");
+        assertThat(alice.heard(35, 11, 379, 380)).containsExactly(answer);
         assertThat(size()).isEqualTo(10);
     }
 
@@ -108,9 +157,11 @@ class RefusedNameTest extends OneOrderFixture {
         assertThat(cluster.all()).containsExactly(cluster.named("a")).noneMatch(Order::isFinal);
     }
 
-    @Test
-    void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession(boolean read) {
         enterAndReplace();
+        alice.answersTestRequests = read;
         alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
         RawTrader other = secondEngine();
         cluster.holdNextChange();
@@ -121,13 +172,14 @@ class RefusedNameTest extends OneOrderFixture {
         bench.settle();
 
         assertThat(cluster.submitted).containsKey("b");
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-        assertThat(cluster.all()).allMatch(Order::isFinal);
+        assertThat(cluster.all()).containsExactly(cluster.named("a"));
+        assertThat(cluster.named("a").isFinal()).isEqualTo(!read);
     }
 
     @Test
     void aMalformedCancelStillNamesItsOrder() {
         enterAndReplace();
+        alice.answersTestRequests = false;
         alice.send("F", "11=c|41=a|55=RAIN|54=1|1=");
         assertThat(alice.heard(35)).containsExactly("35=3");
 
@@ -138,15 +190,14 @@ class RefusedNameTest extends OneOrderFixture {
 
     @ParameterizedTest
     @CsvSource({"|1=, false", "|1=, true", "|44=3.1E-1, false", "|44=3.1E-1, true"})
-    void aMalformedReplacementStillNamesItsOrder(String fault, boolean inALaterSession) {
+    void aMalformedReplacementStillNamesItsOrderInItsOwnSession(String fault, boolean inALaterSession) {
         enterAndReplace();
+        alice.answersTestRequests = false;
         alice.send(
                 "G", replace("g1", "41=g0", 500).replace("|44=0.55", fault.contains("44") ? "" : "|44=0.55") + fault);
         assertThat(alice.heard(35)).containsExactly("35=3");
 
-        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertServesOnlyItsOwnSession("g1", inALaterSession);
     }
 
     @Test
@@ -182,15 +233,13 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void anotherEngineMayUseANameWhoseRefusalWasNotRead() {
+    void anotherEngineCannotKnowThatARefusalWasNotRead() {
         enterAndReplace();
         alice.stopReading(true);
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         bench.pass(1);
 
-        secondEngine().send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertMustNameItsOrder(secondEngine(), "g1");
     }
 
     @Test
@@ -201,17 +250,17 @@ class RefusedNameTest extends OneOrderFixture {
         String asked = alice.all.get(alice.all.size() - 1).get(112);
         alice.send("G", replace("g2", "41=g0", 500).replace("54=1", "54=2"));
         alice.send("0", "112=" + asked);
-        RawTrader other = secondEngine();
+        alice.take();
 
-        other.send("H", "11=g1|55=RAIN|54=1");
-        other.send("H", "11=g2|55=RAIN|54=1");
+        alice.send("H", "11=g1|55=RAIN|54=1");
+        alice.send("H", "11=g2|55=RAIN|54=1");
 
-        assertThat(other.heard(35, 37)).containsExactly("35=j", "35=8 37=K001");
+        assertThat(alice.heard(35, 37)).containsExactly("35=j", "35=8 37=K001");
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void aCancelThatIsRefusedAsOneTooManyStillNamesItsOrder(boolean inALaterSession) {
+    void aCancelThatIsRefusedAsOneTooManyIsNotCalledUnknown(boolean inALaterSession) {
         enterAndReplace();
         cluster.answers.shut();
         for (int n = 0; n < TradingSession.REQUESTS_AND_CANCELS_MAX; n++) {
@@ -223,26 +272,22 @@ class RefusedNameTest extends OneOrderFixture {
         cluster.answers.open();
         bench.pass(2);
 
-        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=d|41=c|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertMustNameItsOrder(inALaterSession ? bench.logOn("alice") : alice, "c");
     }
 
     @Test
-    void aCancelThatFoundNoLeaderNamesItsOrderInTheNextSession() {
+    void aCancelThatFoundNoLeaderIsNotCalledUnknownInTheNextSession() {
         enterAndReplace();
         bench.failNext(1, UNAVAILABLE, false);
         alice.send("F", "11=c|41=a|55=RAIN|54=1");
         assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
 
-        bench.logOn("alice").send("F", "11=d|41=c|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertMustNameItsOrder(bench.logOn("alice"), "c");
     }
 
     @ParameterizedTest
-    @CsvSource({"true, 39=2", "false, 39=6"})
-    void soDoesOneThatCameTooLateOrBehindAnother(boolean filled, String status) {
+    @ValueSource(booleans = {true, false})
+    void norIsOneThatCameTooLateOrBehindAnother(boolean filled) {
         alice.send("D", "11=a|" + BUY_100);
         if (filled) {
             cluster.fill("a", "alder", 5_000, 100, 0);
@@ -257,11 +302,11 @@ class RefusedNameTest extends OneOrderFixture {
 
         alice.send("H", "11=c|55=RAIN|54=1");
 
-        assertThat(alice.heard(39)).containsExactly(status);
+        assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
     }
 
     @Test
-    void aHeldOrderDoesNotOutliveACancelThatNamesItByARefusedReplacement() {
+    void aHeldOrderIsCalledUnknownOnlyByItsOwnNameAndThenNeverEnters() {
         String held = RawTrader.frame(alice.body("D", "11=a|" + BUY_100));
         RawTrader other = secondEngine();
         cluster.down = true;
@@ -270,6 +315,8 @@ class RefusedNameTest extends OneOrderFixture {
         other = secondEngine();
 
         other.send("F", "11=x|41=g1|55=RAIN|54=1");
+        assertThat(other.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "of ClOrdID a,");
+        other.send("F", "11=y|41=a|55=RAIN|54=1");
         assertThat(other.heard(35, 39)).containsExactly("35=9 39=8");
         alice.write(held);
         bench.settle();
@@ -294,6 +341,7 @@ class RefusedNameTest extends OneOrderFixture {
     @Test
     void afterALossOfHistoryARefusedNameStillServesAndNoNameIsCalledUnknown() {
         enterAndReplace();
+        alice.answersTestRequests = false;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         alice.take();
         cluster.historyLost = true;
@@ -337,12 +385,11 @@ class RefusedNameTest extends OneOrderFixture {
     @ValueSource(booleans = {true, false})
     void aCancelByARefusedNameNeedsNoRoomForATombstone(boolean inALaterSession) {
         enterAndReplace();
+        alice.answersTestRequests = false;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         cluster.tombstonesFull = true;
 
-        (inALaterSession ? bench.logOn("alice") : alice).send("F", "11=x|41=g1|55=RAIN|54=1");
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        assertServesOnlyItsOwnSession("g1", inALaterSession);
     }
 
     @ParameterizedTest
@@ -359,8 +406,16 @@ class RefusedNameTest extends OneOrderFixture {
         cluster.sessionsDown = false;
         bench.pass(2);
 
-        bench.logOn("alice").send("F", "11=x|41=b|55=RAIN|54=1");
+        assertThat(cluster.ledger.refusedNames().all()).hasSize(1);
+        assertMustNameItsOrder(bench.logOn("alice"), "b");
+    }
 
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    private void assertServesOnlyItsOwnSession(String name, boolean inALaterSession) {
+        if (inALaterSession) {
+            assertMustNameItsOrder(bench.logOn("alice"), name);
+        } else {
+            alice.send("F", "11=x|41=" + name + "|55=RAIN|54=1");
+            assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+        }
     }
 }

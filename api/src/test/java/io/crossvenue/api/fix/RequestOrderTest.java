@@ -201,6 +201,7 @@ class RequestOrderTest extends OneOrderFixture {
     @ValueSource(strings = {"41=a", "41=g0", "41=g1"})
     void aResentReplacementThatWasRefusedUnseenUndoesNoLaterOne(String secondNames) {
         enterAndReplace();
+        alice.answersTestRequests = false;
         List<String> both = List.of(
                 replace("g1", "41=g0", 500) + "|60=" + alice.time(0),
                 replace("g2", secondNames, 50) + "|60=" + alice.time(0));
@@ -465,18 +466,17 @@ class RequestOrderTest extends OneOrderFixture {
         alice = bench.connect("alice");
         alice.send("A", "98=0|108=30|554=alice-key");
         enterAndReplace();
-        alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         bench.pass(5);
         alice.answersTestRequests = false;
         bench.failNext(1, Refusal.Kind.NOT_FOUND, false);
         bench.failNext(1, UNAVAILABLE, false);
         String sent = alice.time(0);
         long number = alice.nextOut;
-        alice.send("F", "11=x|41=g1|55=RAIN|54=1");
+        alice.send("F", "11=x|41=g0|55=RAIN|54=1");
         assertThat(alice.heard(35, 380)).endsWith("35=j 380=4");
 
         reconnect();
-        replay(number, "F", sent, "11=x|41=g1|55=RAIN|54=1");
+        replay(number, "F", sent, "11=x|41=g0|55=RAIN|54=1");
 
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
     }

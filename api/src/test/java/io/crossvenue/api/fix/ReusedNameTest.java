@@ -3,17 +3,13 @@ package io.crossvenue.api.fix;
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Status;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The ClOrdID {@code b} is both that of a refused replacement of {@code a}, and that of a new order. */
 class ReusedNameTest extends OneOrderFixture {
@@ -27,7 +23,7 @@ class ReusedNameTest extends OneOrderFixture {
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void theNewOrdersOwnRefusedNamesMeanIt(boolean orderFirst, boolean traced) {
+    void theNewOrdersOwnRefusedNamesReachNeitherOrder(boolean orderFirst, boolean traced) {
         if (orderFirst) {
             alice.send("D", ORDER_B);
         }
@@ -42,15 +38,13 @@ class ReusedNameTest extends OneOrderFixture {
             refuseUntraced("d", "b");
         }
 
-        cancel(bench.logOn("alice"), "d");
-
-        assertThat(cluster.named("b").status()).isEqualTo(Status.CANCELLED);
-        assertThat(cluster.named("a").isFinal()).isFalse();
+        assertMustNameItsOrder(bench.logOn("alice"), "d");
+        assertThat(cluster.named("b").isFinal()).isFalse();
     }
 
     @ParameterizedTest
     @CsvSource({"true, true", "true, false", "false, true", "false, false"})
-    void aRejectedOrderTakesTheNameAway(boolean sameSession, boolean readFirst) {
+    void aCancelOfARejectedOrderSparesTheOldOne(boolean sameSession, boolean readFirst) {
         alice.answersTestRequests = readFirst;
         refuse("b", "a");
         RawTrader refused = alice;
@@ -61,17 +55,17 @@ class ReusedNameTest extends OneOrderFixture {
         assertThat(alice.heard(11, 39)).endsWith("11=b 39=8");
         answerReadRequests(refused);
 
-        assertUnknown("b");
+        assertUnknownOnlyHere("b");
     }
 
     @Test
-    void soDoesOneThatFoundNoLeader() {
+    void soDoesThatOfOneThatFoundNoLeader() {
         refuse("b", "a");
         bench.failNext(1, UNAVAILABLE, false);
         alice.send("D", ORDER_B);
         assertThat(alice.heard(35, 380)).containsExactly("35=j 380=4");
 
-        assertUnknown("b");
+        assertUnknownOnlyHere("b");
     }
 
     @Test
@@ -82,7 +76,7 @@ class ReusedNameTest extends OneOrderFixture {
         alice.send("D", REJECTED_B);
         bench.pass(3);
 
-        assertUnknown("b");
+        assertUnknownOnlyHere("b");
     }
 
     @Test
@@ -92,22 +86,22 @@ class ReusedNameTest extends OneOrderFixture {
         bench.pass(2);
         answerReadRequests(alice);
 
-        cancel(secondEngine(), "b");
+        cancel(alice, "b");
 
         assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @ParameterizedTest
-    @CsvSource({"38=500|44=0.55, 35=9, 200", "38=10|44=0.60, 35=9, 200", "38=10|44=0.55, 35=8, 10"})
-    void aNameFromAnotherSessionServesOnlyToAskForLess(String terms, String answer, long size) {
+    @ValueSource(strings = {"38=500|44=0.55", "38=10|44=0.60", "38=10|44=0.55"})
+    void aNameFromAnotherSessionServesNoReplacement(String terms) {
         refuse("b", "a");
         alice = bench.logOn("alice");
         alice.take();
 
         alice.send("G", "11=e|41=b|55=RAIN|54=1|40=2|59=1|" + terms);
 
-        assertThat(alice.heard(35, 37)).containsExactly(answer + " 37=K001");
-        assertThat(size()).isEqualTo(size);
+        assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
+        assertThat(size()).isEqualTo(200);
     }
 
     @Test
@@ -124,33 +118,31 @@ class ReusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void aCancelKeepsOutAHeldOrderWhoseNameItPassesOnTheWay() {
+    void aCancelKeepsOutAHeldOrderWhoseNameItsOwnSessionLeadsTo() {
         refuse("b", "a");
         String held = RawTrader.frame(alice.body("D", ORDER_B));
         RawTrader first = alice;
-        refuseUntraced("d", "b");
+        alice = bench.logOn("alice");
+        alice.queue("G", replace("d", "41=b", 500));
 
-        cancel(bench.logOn("alice"), "d");
+        cancel(alice, "d");
         first.write(held);
         bench.settle();
 
         assertThat(cluster.submitted).containsKey("b");
-        assertThat(cluster.all()).allMatch(Order::isFinal);
+        assertThat(cluster.all()).containsExactly(cluster.named("a")).noneMatch(Order::isFinal);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"p", "q"})
-    void namesThatStandOnlyForEachOtherAreUnknown(String second) {
+    void namesThatStandOnlyForEachOtherReachNoOrder(String second) {
         refuseUntraced("p", "q");
         refuseUntraced("q", second);
 
-        assertUnknown("p");
+        assertMustNameItsOrder(bench.logOn("alice"), "p");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks like a right cancel of the old order",
-            withExceptions = MultipleFailuresError.class)
     void aCancelSparesTheOldOrderIfTheRouterStoppedBeforeItSavedThatTheRefusalWasRead() {
         alice.answersTestRequests = false;
         refuse("b", "a");
@@ -158,13 +150,10 @@ class ReusedNameTest extends OneOrderFixture {
 
         cancel(secondEngine(), "b");
 
-        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+        assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks like a right cancel of the old order",
-            withExceptions = MultipleFailuresError.class)
     void aCancelSparesTheOldOrderIfAnotherEngineSentTheNewOne() {
         refuse("b", "a");
         cluster.holdNextChange();
@@ -172,26 +161,20 @@ class ReusedNameTest extends OneOrderFixture {
 
         cancel(alice, "b");
 
-        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+        assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks like a right cancel of the old order",
-            withExceptions = MultipleFailuresError.class)
     void aCancelSparesTheOldOrderIfItsEngineDidNotResendTheNewOne() {
         refuse("b", "a");
         alice.body("D", ORDER_B);
 
         cancel(bench.logOn("alice"), "b");
 
-        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+        assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Shard 0 does not hear of an order that gets no OrdStatus",
-            withExceptions = MultipleFailuresError.class)
     void aCancelSparesTheOldOrderIfTheNewOneWasNotSaved() {
         refuse("b", "a");
         alice.send("D", ORDER_B + "|1=");
@@ -199,13 +182,10 @@ class ReusedNameTest extends OneOrderFixture {
 
         cancel(bench.logOn("alice"), "b");
 
-        assertSoftly(softly -> softly.assertThat(cluster.named("a").isFinal()).isFalse());
+        assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No leader could say what the name meant when it was used",
-            withExceptions = MultipleFailuresError.class)
     void aCancelSparesANewOrderThatTookANameInItsChainLater() {
         refuse("b", "a");
         refuseUntraced("d", "b");
@@ -213,13 +193,10 @@ class ReusedNameTest extends OneOrderFixture {
 
         cancel(bench.logOn("alice"), "d");
 
-        assertSoftly(softly -> softly.assertThat(cluster.named("b").isFinal()).isFalse());
+        assertThat(cluster.named("b").isFinal()).isFalse();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It looks like a quoter's next replacement of the old order",
-            withExceptions = MultipleFailuresError.class)
     void aReplacementInTheRefusalsSessionSparesTheOldOrderIfAnotherEngineSentTheNewOne() {
         refuse("b", "a");
         cluster.holdNextChange();
@@ -227,7 +204,7 @@ class ReusedNameTest extends OneOrderFixture {
 
         alice.send("G", replace("e", "41=b", 500));
 
-        assertSoftly(softly -> softly.assertThat(size()).isEqualTo(200));
+        assertThat(size()).isEqualTo(200);
     }
 
     private void refuse(String id, String order) {
@@ -256,10 +233,11 @@ class ReusedNameTest extends OneOrderFixture {
         engine.send("F", "11=x|41=" + order + "|55=RAIN|54=1");
     }
 
-    private void assertUnknown(String name) {
-        RawTrader later = bench.logOn("alice");
-        later.take();
-        cancel(later, name);
-        assertThat(later.heard(35, 39)).containsExactly("35=9 39=8");
+    /** Only the session that sent the new order knows which one a cancel means. */
+    private void assertUnknownOnlyHere(String name) {
+        alice.take();
+        cancel(alice, name);
+        assertThat(alice.heard(35, 39)).containsExactly("35=9 39=8");
+        assertMustNameItsOrder(bench.logOn("alice"), name);
     }
 }

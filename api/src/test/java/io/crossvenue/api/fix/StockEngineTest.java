@@ -160,6 +160,23 @@ class StockEngineTest {
         assertThat(alice.heard(35, 58)).containsExactly("35=5 58=logged out");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aCancelMayNameAReplacementWhoseRefusalWasLostWithTheConnection(boolean crash) {
+        String refused = "11=r|41=a|" + BUY_100.replace("54=1", "54=2");
+        long number = alice.nextOut;
+        alice.stopReading(true);
+        alice.send("G", refused);
+        bench.pass(5);
+        disconnect(crash);
+
+        logOnAgain();
+        alice.send("F", "11=c|41=r|55=RAIN|54=1");
+        replay(number, 5, "G", refused);
+
+        assertThat(reports(35, 11, 39)).containsExactly("35=9 11=r 39=1", "35=8 11=c 39=4");
+    }
+
     @Test
     void aRefusedCancelIsRefusedAgainWhenALaterOrderHasItsOrigClOrdId() {
         long cancel = alice.nextOut;

@@ -275,8 +275,8 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public boolean leaderInReach(int shard) {
-        return !outOfReach.contains(shard);
+    public boolean lacksShard0() {
+        return outOfReach.contains(0);
     }
 
     @Override

@@ -195,7 +195,7 @@ public sealed interface Command {
     /** How far some FIX sessions have come. */
     record SaveSessions(List<FixSession> sessions) implements Command {}
 
-    /** These FIX replacements are being refused. */
+    /** These FIX replacements and cancels are being refused. */
     record SaveRefusedNames(List<RefusedNames.Name> names) implements Command {}
 
     /** Orders' numbers and versions go on from above this one. */

@@ -12,8 +12,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ClOrdIDs of the FIX replacements and cancels that were refused last, as part of shard 0's ledger. An engine may go on naming an
- * order by one, in any session.
+ * The ClOrdIDs of the FIX replacements and cancels that were refused last, as part of shard 0's ledger. They name no order, but a
+ * request that uses one must not be told "unknown order", since the order that it means may still trade.
  */
 public final class RefusedNames {
     public static final int PER_TRADER_MAX = 1_000;
@@ -24,29 +24,11 @@ public final class RefusedNames {
 
     private final Map<String, Set<OrderKey>> byTrader = new HashMap<>();
 
-    /**
-     * A refused request's own key, and the order that it was for, as far as that could be traced. It is stored.
-     *
-     * @param readBy the SenderCompID of its engine, once that has read the refusal, and until then ""
-     */
-    public record Name(OrderKey key, OrderRef order, String readBy) {
-        public Name(OrderKey key, OrderRef order) {
-            this(key, order, "");
-        }
-
-        /** A new order has taken the name, so it stands for no other. */
-        public static Name taken(OrderKey key) {
-            return new Name(key, new OrderRef.ByKey(key));
-        }
-
-        /** A trader who knows of the refusal may give the name to a new order, and only that engine's session would see it. */
-        public boolean serves(String senderCompId) {
-            return readBy.isEmpty() || readBy.equals(senderCompId);
-        }
-    }
+    /** A refused request's own key, and the order that it was for. It is stored. */
+    public record Name(OrderKey key, OrderRef order) {}
 
     public RefusedNames(List<Name> stored) {
-        stored.forEach(this::keep);
+        stored.forEach(this::add);
     }
 
     public List<Name> all() {
@@ -57,16 +39,7 @@ public final class RefusedNames {
         return names.get(key);
     }
 
-    /** That a refusal has been read is only noted, and brings back no name that has since been dropped or used again. */
     public void add(Name name) {
-        if (name.equals(Name.taken(name.key()))) {
-            drop(name.key());
-        } else if (name.readBy().isEmpty() || new Name(name.key(), name.order()).equals(get(name.key()))) {
-            keep(name);
-        }
-    }
-
-    private void keep(Name name) {
         drop(name.key());
         names.put(name.key(), name);
         Set<OrderKey> own = byTrader.computeIfAbsent(name.key().trader(), trader -> new LinkedHashSet<>());

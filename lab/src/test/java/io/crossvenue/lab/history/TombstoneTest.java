@@ -47,8 +47,8 @@ class TombstoneTest {
 
     @Test
     void soDoesTheNameOfARefusedReplacement() {
-        RefusedNames.Name name = new RefusedNames.Name(key("refused"), new OrderRef.ByKey(key("a")), "engine");
-        routers.ask(front -> front.saveRefusedNames(List.of(new RefusedNames.Name(name.key(), name.order()), name)));
+        RefusedNames.Name name = new RefusedNames.Name(key("refused"), new OrderRef.ByKey(key("a")));
+        routers.ask(front -> front.saveRefusedNames(List.of(name)));
         for (int i = 0; i < 30; i++) {
             routers.trade("fills the log " + i, 1);
         }

@@ -319,8 +319,8 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public boolean leaderInReach(int shard) {
-        return shards.get(shard).links.hearsLeader();
+    public boolean lacksShard0() {
+        return !shards.get(0).links.hearsLeader();
     }
 
     @Override

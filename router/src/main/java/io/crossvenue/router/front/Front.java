@@ -178,7 +178,8 @@ public interface Front {
 
     boolean anyLeaderInReach();
 
-    boolean leaderInReach(int shard);
+    /** Whether shard 0, which keeps the FIX sessions, has no leader in reach. */
+    boolean lacksShard0();
 
     /** The shards that may be trading unheard: neither a leader nor a majority of their replicas is in reach. */
     List<Integer> shardsOutOfReach();

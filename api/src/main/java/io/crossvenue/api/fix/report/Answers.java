@@ -122,7 +122,7 @@ public final class Answers {
     public void rejectChange(ApplicationRequest.Change request, @Nullable ReportedOrder reported, Refusal refusal) {
         if (reported != null && refusal.kind() != Refusal.Kind.UNAVAILABLE) {
             rejectChange(request, reported, reported.order().isFinal() ? TOO_LATE : OTHER, refusal.detail());
-        } else if (refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID) {
+        } else if (meansUnknown(refusal)) {
             sink.send(
                     "9",
                     out -> cancelReject(out, request, request.target().clOrdId())
@@ -136,6 +136,11 @@ public final class Answers {
                     : NOT_AVAILABLE;
             rejectMessage(request.origin(), reason, refusal.detail());
         }
+    }
+
+    /** Whether a request that found no order, and has this refusal, is told "unknown order". */
+    public static boolean meansUnknown(Refusal refusal) {
+        return refusal.kind() == Refusal.Kind.NOT_FOUND || refusal.kind() == Refusal.Kind.INVALID;
     }
 
     void rejectChange(ApplicationRequest.Change request, ReportedOrder reported, int reason, String text) {
