@@ -27,15 +27,24 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
 
     /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
     private CompletableFuture<Order> find(OrderRef ref) {
-        CompletableFuture<Order> named = front.order(trader, ref);
+        return orElse(front.order(trader, ref), () -> cancelledBy(ref));
+    }
+
+    /** The same for a request. A new order may take a cancel's ClOrdID, and may be held up. */
+    private CompletableFuture<Order> find(OrderRef ref, Origin origin) {
+        return orElse(
+                front.order(trader, ref),
+                () -> cancelledBy(ref)
+                        .thenCompose(old ->
+                                orElse(keepOutIfCancelled(ref, origin), () -> CompletableFuture.completedFuture(old))));
+    }
+
+    private CompletableFuture<Order> cancelledBy(OrderRef ref) {
         return ref instanceof OrderRef.ByKey byKey
-                ? orElse(
-                        named,
-                        () -> front.order(
-                                trader,
-                                new OrderRef.ByKey(
-                                        byKey.key().ofCancel(byKey.key().clientOrderId()))))
-                : named;
+                ? front.order(
+                        trader,
+                        new OrderRef.ByKey(byKey.key().ofCancel(byKey.key().clientOrderId())))
+                : notFound();
     }
 
     /**
@@ -45,10 +54,10 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
         boolean indirect = !subject.root().equals(subject.named());
         List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
-        steps.add(() -> find(subject.named()));
+        steps.add(() -> find(subject.named(), origin));
         if (indirect) {
             steps.add(() -> keepOutIfCancelled(subject.named(), origin));
-            steps.add(() -> find(subject.root()));
+            steps.add(() -> find(subject.root(), origin));
         }
         if (!subject.sentHere() && subject.root() instanceof OrderRef.ByKey root) {
             steps.add(() -> failIfRefused(root.key(), origin));
@@ -95,7 +104,7 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
                 : "order " + ((OrderRef.ById) order).orderId();
     }
 
-    /** A new order that was given a refused name must not outlive a cancel, which goes on even if this fails. */
+    /** A new order that was given another request's name must not outlive a cancel, which goes on even if this fails. */
     private CompletableFuture<Order> keepOutIfCancelled(OrderRef ref, Origin origin) {
         return origin.type().equals("F")
                 ? keepOut(ref, origin).exceptionallyCompose(failure -> notFound())

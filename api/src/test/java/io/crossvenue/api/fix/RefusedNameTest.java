@@ -177,6 +177,22 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @Test
+    void norIfItWasThatOfACancelWhichSucceeded() {
+        enterAndReplace();
+        alice.send("F", "11=b|41=g0|55=RAIN|54=1");
+        cluster.holdNextChange();
+        alice.send("D", "11=b|" + BUY_100);
+        RawTrader other = secondEngine();
+        other.send("F", "11=x|41=b|55=RAIN|54=1");
+        cluster.release();
+        bench.settle();
+
+        assertThat(other.heard(35, 37, 39)).containsExactly("35=9 37=K001 39=4");
+        assertThat(cluster.submitted).containsKey("b");
+        assertThat(cluster.all()).containsExactly(cluster.named("a"));
+    }
+
+    @Test
     void aMalformedCancelStillNamesItsOrder() {
         enterAndReplace();
         alice.answersTestRequests = false;
