@@ -30,8 +30,11 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
     /** While all orders wait for the venues' lists. It holds a page in cold code, and still leaves Raft its beats. */
     static final long AWAITED_TURN_NS = 20_000_000;
 
-    /** A child's answers are several times its own length. They are not timed, so they keep up with any rate of orders. */
+    /** A child's answers are several times its own length. They are not timed, so they keep pace with new orders. */
     static final int BYTES_PER_BYTE_SENT = 8;
+
+    /** Half of the most that a turn reads. So a socket that holds more leaves some over, and its connection is seen to be behind. */
+    static final int EARNED_BYTES_MAX = 32 << 10;
 
     @Override
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
@@ -49,7 +52,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
         /** The socket is not read while there is any. */
         private final Deque<ByteBuffer> held = new ArrayDeque<>();
 
-        private long sentSinceTurn;
+        /** Kept until it is used, since TLS hands one read over in several parts. */
+        private long earnedBytes;
+
         private long handedOverNs;
         private boolean behind;
         private boolean readingPaused;
@@ -92,7 +97,7 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
 
         @Override
         public void send(ByteBuffer bytes) {
-            sentSinceTurn += bytes.remaining();
+            earnedBytes = Math.min(EARNED_BYTES_MAX, earnedBytes + (long) BYTES_PER_BYTE_SENT * bytes.remaining());
             socket().send(bytes);
         }
 
@@ -138,9 +143,9 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
 
         private void setBehind(boolean now) {
             if (now && !behind) {
-                backlog.fellBehind();
+                backlog.fellBehind(this);
             } else if (behind && !now) {
-                backlog.caughtUp();
+                backlog.caughtUp(this);
             }
             behind = now;
         }
@@ -151,17 +156,16 @@ public record MeteredNetwork(Network real, LongSupplier nowNs, ReportBacklog bac
             long partNs = backlog.isAwaited()
                     ? AWAITED_TURN_NS
                     : Math.max(TURN_NS, Math.min(TURN_MAX_NS, waitedNs / WAIT_PER_PART));
-            long mostBytes = PIECE_BYTES + BYTES_PER_BYTE_SENT * sentSinceTurn;
-            sentSinceTurn = 0;
             while (bytes.hasRemaining() && !readingPaused && !closedHere) {
-                ByteBuffer piece = bytes.slice(bytes.position(), (int) Math.min(mostBytes, bytes.remaining()));
+                ByteBuffer piece =
+                        bytes.slice(bytes.position(), (int) Math.min(PIECE_BYTES + earnedBytes, bytes.remaining()));
+                earnedBytes = Math.max(0, earnedBytes - piece.remaining());
                 bytes.position(bytes.position() + piece.remaining());
                 handler.received(piece);
                 handedOverNs = nowNs.getAsLong();
                 if (handedOverNs - beganNs >= partNs) {
                     return;
                 }
-                mostBytes = PIECE_BYTES;
             }
         }
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.router.venues;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
@@ -7,8 +9,9 @@ import java.util.function.LongSupplier;
 public final class ReportBacklog {
     private final LongSupplier nowNs;
     private final BooleanSupplier awaited;
-    private int connections;
-    private long sinceNs;
+
+    /** When each connection that is behind fell behind, the earliest first. */
+    private final Map<Object, Long> sinceNs = new LinkedHashMap<>();
 
     /** @param awaited whether no order can be taken until the venues have been heard */
     public ReportBacklog(LongSupplier nowNs, BooleanSupplier awaited) {
@@ -16,22 +19,22 @@ public final class ReportBacklog {
         this.awaited = awaited;
     }
 
-    /** For how long some connection has had reports left over after each turn, or -1 if none has. */
+    /** The longest that one connection has now had reports left over after each turn, or -1 if none has any. */
     public long lastedNs() {
-        return connections == 0 ? -1 : nowNs.getAsLong() - sinceNs;
+        return sinceNs.isEmpty()
+                ? -1
+                : nowNs.getAsLong() - sinceNs.values().iterator().next();
     }
 
     boolean isAwaited() {
         return awaited.getAsBoolean();
     }
 
-    void fellBehind() {
-        if (connections++ == 0) {
-            sinceNs = nowNs.getAsLong();
-        }
+    void fellBehind(Object connection) {
+        sinceNs.put(connection, nowNs.getAsLong());
     }
 
-    void caughtUp() {
-        connections--;
+    void caughtUp(Object connection) {
+        sinceNs.remove(connection);
     }
 }

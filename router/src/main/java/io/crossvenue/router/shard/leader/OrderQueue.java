@@ -24,6 +24,15 @@ public final class OrderQueue<T> {
     /** Outside a flood, reports that wait for less than this are no sign of too many orders. */
     static final long BEHIND_NS = 20 * Time.MILLIS;
 
+    /**
+     * Once reports have been behind for this long, no slice is over {@link #SLICE}. A turn reads only so many reports, so large
+     * slices would make turns long, and leave the reports further behind with each.
+     */
+    static final long LATE_NS = 500 * Time.MILLIS;
+
+    /** After this long every slice is the least, in case orders have many children. A price's fall is over sooner. */
+    static final long VERY_LATE_NS = 5_000 * Time.MILLIS;
+
     /** A flood has passed once no order has been shed for this long. */
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
@@ -186,15 +195,16 @@ public final class OrderQueue<T> {
         long nowNs = time.nowNs();
         long turnNs = nowNs - lastEndedNs;
         long behindNs = reportsBehindNs.getAsLong();
+        int most = behindNs >= VERY_LATE_NS ? 0 : behindNs >= LATE_NS ? SLICE : SLICE_MAX;
         if (flooded(nowNs)) {
-            sliceLeft = slice(behindNs >= 0 ? 1 : SLICE, turnNs / FLOOD_PACE_NS);
+            sliceLeft = slice(behindNs >= 0 ? 1 : SLICE, turnNs / FLOOD_PACE_NS, most);
         } else {
-            sliceLeft = slice(behindNs >= BEHIND_NS ? SLICE_BEHIND : SLICE, turnNs / PACE_NS);
+            sliceLeft = slice(behindNs >= BEHIND_NS ? SLICE_BEHIND : SLICE, turnNs / PACE_NS, most);
         }
         drain();
     }
 
-    private static int slice(int least, long paced) {
-        return (int) Math.max(least, Math.min(SLICE_MAX, paced));
+    private static int slice(int least, long paced, int most) {
+        return (int) Math.max(least, Math.min(most, paced));
     }
 }

@@ -243,6 +243,16 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
+    void aPricesFallKeepsReportsLateForSecondsAndThePeakIsStillCarried() {
+        settleIn();
+        reportsBehindNs = OrderQueue.VERY_LATE_NS - 1;
+
+        run(100, 45, 30);
+
+        assertThat(admitted).hasSize(100 * 30);
+    }
+
+    @Test
     void aQuietTraderIsNotShedBesideHundredsOfFlooders() {
         settleIn();
         Random random = new Random(1);
