@@ -16,5 +16,8 @@ A first try answered through the router's front that follows no desk. That front
 **Left open.** If no router in reach has shard 0 either, as on the small side of a clean partition, sessions stay. That side gets the same messages whether the others are dead or trading, so it must act alike in both cases.
 A Logout would be right in one, and in the other would end every way to cancel over FIX. Only a Logon that needs no shard 0 would serve both, and then two routers could hold one session, each unaware of what the other has refused.
 
+Even that would not end the deafness. These routers reach another shard's leader, so that shard's majority is on their side, and no router across a clean partition can hear it.
+A session that moved would lose that shard's fills and cancels to gain those of shard 0. No session can have both, and each gets all that it missed once the partition ends.
+
 **Tests.** `SessionTest.sessionsThatCanHearNoFillsOfShard0AreEndedIfOtherRoutersReachIt` and the one after it, and `OneShardAwayTest.aRouterThatHasLostShard0LearnsWhetherOthersReachIt`.
-`OneShardAwayTest.soDoesOneThatIsCutOffFromAllWhoReachIt` is marked as expected to fail.
+`OneShardAwayTest.soDoesOneThatIsCutOffFromAllWhoReachIt` is marked as expected to fail, and the test after it shows both sides.

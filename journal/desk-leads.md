@@ -8,7 +8,13 @@ Take two histories. In one, all machines lost power. In the other, a key was rev
 The routers that are up have the same disks in both, no witness, and the same lists from the venues. So they must answer alike, and in the second history a 200 would serve a revoked key.
 A minority of the missing shard proves nothing, since a revocation needs only its majority. Meanwhile no shard sends a child, and a pull with `rescue.key` cancels every one that rests.
 
-`OneShardAwayTest` keeps the two cases as expected failures.
+| Way round | Why not |
+|---|---|
+| Serve only cancels and kills with a key that cannot be confirmed | A leaked key could then withdraw every order, with its place in the queue, or stop the desk, after its revocation got a 200. |
+| Let each router tell, while shard 0 recovers, the newest desk on any of its disks | It would cover the tests' case, in which every router was up for a moment. It covers no shard that is down for a dead or damaged disk, which is the history above. And recovery would have to read other shards' logs before they are replayed. Not built. |
+| Let a shard withdraw its children whenever it cannot check keys | Each slow start would cost every order its place, and the cancel would still get 503. |
+
+So what trades can be stopped, but only with `rescue.key`. `OneShardAwayTest` shows the pull in that state, and keeps the cancel and the kill as expected failures.
 
 ## A pull's request for the kill switch is deleted once one shard has it
 

@@ -90,6 +90,33 @@ class OneShardAwayTest {
         assertSoftly(promise -> promise.assertThat(answers).contains(true));
     }
 
+    /** It hears the same in both cases. Across a partition, its sessions would only be deaf to the other shard instead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void thatOneHasTheOnlySessionsThatCanReachTheOtherShard(boolean othersRun) {
+        routers = Routers.spread(1, 2, 5);
+        List<Routers.Node> near = routers.nodes.subList(3, 5);
+        for (Routers.Node far : routers.nodes.subList(0, 3)) {
+            near.forEach(each -> routers.world.partition(each.machine, far.machine));
+            if (!othersRun) {
+                far.machine.powerOff();
+            }
+        }
+        routers.runFor(10_000);
+
+        assertThat(near).allMatch(node -> outOfReachOf(node).equals(List.of(0)));
+        if (othersRun) {
+            assertThat(routers.nodes.subList(0, 3))
+                    .allMatch(node -> outOfReachOf(node).equals(List.of(1)));
+        } else {
+            assertThat(inquireFiveTimes(near.get(1))).containsOnly(false);
+        }
+    }
+
+    private List<Integer> outOfReachOf(Routers.Node node) {
+        return routers.result(node.send(front -> CompletableFuture.completedFuture(front.shardsOutOfReach())));
+    }
+
     private List<Boolean> inquireFiveTimes(Routers.Node asker) {
         return Stream.generate(() -> routers.result(asker.send(Front::othersReachShard0)))
                 .limit(5)
@@ -138,6 +165,20 @@ class OneShardAwayTest {
 
         assertStoppedBy(front ->
                 front.confirmDesk().thenCompose(desk -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true))));
+    }
+
+    @Test
+    void aPullStopsItAndTurnsOnTheKillSwitch() {
+        OrderRef order = restOnShard0AndCutThePower();
+
+        routers.result(routers.nodes.get(0).router.pull("ops"));
+        routers.await(() -> routers.liveAtVenue() == 0);
+        routers.nodes.get(5).start();
+        routers.awaitReady();
+
+        routers.await(() -> routers.ask(front -> front.order(ANN, order)).isFinal());
+        assertThat(routers.ask(Front::confirmDesk).kills()).containsExactly(Kill.DESK);
+        assertThat(routers.childrenAtVenue()).isOne();
     }
 
     /** All routers come back, but one of shard 1's only for a moment, so that shard elects no leader. */
