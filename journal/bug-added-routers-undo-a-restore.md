@@ -5,7 +5,7 @@ the restored ones gave up their replicas. All 10 orders since the restore were g
 
 **Cause.** The added routers wait for no retired one, so they elected a leader, which [decided its placement again](bug-old-placement-after-restore.md). That version was the highest, and did not say which history it came from.
 
-**Fix.** A placement carries its last 256 versions. Two are rivals if each has a version that the other passed over, and they differ by a move. A disk that only missed a restore is none, since its line ended before the other began.
+**Fix.** A placement carries its versions, at first [only the last 256](bug-long-lineage-forgets-a-restore.md). Two are rivals if each has a version that the other passed over, and they differ by a move. A disk that only missed a restore is none, since its line ended before the other began.
 A rival's placement and proposals are not taken. A router that hears one stops its replicas until the rival has been silent for five seconds, and its status names the step.
 A [notice](bug-retired-routers-with-an-old-file.md) now gets the receiver's placement as an answer, which is compared and never adopted, so both sides stop.
 Routers whose placement the answer passes over stop every shard but shard 0, whose leader first decides its placement again. Routers that were only stopped, or cut off, thereby show that they have gone on too.
@@ -20,5 +20,5 @@ While stopped, cancels get 503, and only a pull reaches the venues. A placement 
 **What stays.** Until the sides meet they are two clusters. A tester found [three holes](bug-two-histories-meet-too-late.md) in this fix.
 Routers that have decided no placement since a restore still yield to it if its placement lists them, and rename their replicas. An operator has then vouched without them.
 
-**Tests.** `MoveTest.historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, `soDoTheyIfTheAddedRoutersWereOnlyStopped`, `addedRoutersWithoutShard0StopWhenTheyHearOfARestore`, `oneAddedRouterThatMissedARestoreStopsNothing` and `LineageTest`.
+**Tests.** `TwoHistoriesTest.historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, `soDoTheyIfTheAddedRoutersWereOnlyStopped`, `addedRoutersWithoutShard0StopWhenTheyHearOfARestore`, `oneAddedRouterThatMissedARestoreStopsNothing` and `LineageTest`.
 The first replaces a test which held that the added routers go on beside the restored ones.

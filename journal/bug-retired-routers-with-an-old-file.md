@@ -21,6 +21,6 @@ The added side was then kept. It had its six orders and started with the kill sw
 
 The notices cannot end, since a backup can be restored at any time. Fewer of them would lengthen every start with no witness, which waits for five.
 
-**Tests.** `MoveTest.retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster` and `historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, since the notice [could lose orders](bug-added-routers-undo-a-restore.md). `norDoTheyWhileTheAddedRoutersAreDown` is expected to fail.
+**Tests.** `TwoHistoriesTest.retiredRoutersRestoredWithAFileFromBeforeTheGrowthStartNoSecondCluster` and `historiesThatHaveBothGoneOnWaitForAnOperatorToStopOne`, since the notice [could lose orders](bug-added-routers-undo-a-restore.md). `norDoTheyWhileTheAddedRoutersAreDown` is expected to fail.
 
 The extra second moved `HungDiskTest`'s slow write to the start of a segment, which syncs twice. The virtual disk then hung for two minutes where the test assumed one, so the test now waits out both.

@@ -11,8 +11,13 @@
 **Cost.** An added router's replicas start up to 2 s later while an earlier router's machine is off, a retired one's too.
 Such an unlisted router with a disk from before a restore now waits for an operator to move its folder aside.
 
-**What stays.** By reading only: added routers that were frozen or cut off, and so did not start afresh, can trade until their next notice is answered.
-If they decide 256 placements while apart from the restored ones, those pass for routers that were only away, and yield: `MoveTest.soDoesOneBesideAddedRoutersThatHaveForgottenTheirs` is expected to fail.
-A version that changes nothing could replace the last in the list, or the first after a restore could be kept for good. Neither was tried.
+**What stays, and why.** Added routers that were frozen or cut off, and so did not start afresh, can trade until their next notice is answered, which takes up to 200 ms.
+They must trade while retired routers are silent, since those are normally off. So to them a restore is unknown until an answer arrives, and asking before each entry would not help: an answer can always be late.
+That is [the second cluster](bug-retired-routers-with-an-old-file.md), seen from the other side. `TwoHistoriesTest.addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is expected to fail.
 
-**Tests.** `MoveTest.addedRoutersThatStartBesideARestoredClusterNeverLead`, `oneRestoredRouterWithTodaysFileTakesNothingFromTheAddedOnes` and `aRestoredClusterThatHasForgottenItsFirstVersionsKeepsItsShard`.
+**Not a bug.** With only one added router up, the restored ones lead. That router cannot trade, and it keeps its folder. Both sides stop when the others return, and either can then be kept whole:
+`TwoHistoriesTest.oneAddedRouterThatWentOnKeepsItsHistoryUntilTheOthersAreBack`. Stopping sooner would let any one old disk stop a cluster that was rightly restored.
+
+The third fix was [replaced](bug-long-lineage-forgets-a-restore.md).
+
+**Tests.** `TwoHistoriesTest.addedRoutersThatStartBesideARestoredClusterNeverLead`, `oneRestoredRouterWithTodaysFileTakesNothingFromTheAddedOnes` and `aRestoredClusterThatHasDecidedManyPlacementsKeepsItsShard`.

@@ -7,4 +7,4 @@
 | One disk that had only missed a restore stopped the restored cluster, if its history had 256 placements. | Lineages that share no version counted as rivals if either was full. | Only if the later one is. An earlier one that is full plainly ended first. |
 | A live router with no replica adopted one restored router's placement, and kept the live cluster stopped. | Only routers with a replica kept their own. | Every router that the restore does not list keeps it. |
 
-**Tests.** `MoveTest.oneAddedRouterThatMissedARestoreStopsNothing` and `LineageTest.noRouterThatARestoreLeftOutAdoptsItWhileAShardMayHaveGoneOn`.
+**Tests.** `TwoHistoriesTest.oneAddedRouterThatMissedARestoreStopsNothing` and `LineageTest.noRouterThatARestoreLeftOutAdoptsItWhileAShardMayHaveGoneOn`.

@@ -5,12 +5,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The versions that a placement has had. A restore from backups starts a second line from an earlier one of them.
+ * The versions that a placement has had. A restore from backups starts a second line from an earlier one of them. None is
+ * forgotten, since a backup of any age may be restored, and a line that had lost sight of it would pass for its future.
  *
- * @param versions the last few, oldest first, ending with the present one
+ * @param versions oldest first, ending with the present one
  */
 public record Lineage(List<Long> versions) {
-    public static final int VERSIONS_MAX = 256;
+    /** Operators' commands are refused beyond this, at 800 KB. Moves that are under way still end, and restores still work. */
+    public static final int VERSIONS_MAX = 100_000;
 
     /** For a placement whose past is not known. */
     public static Lineage of(long version) {
@@ -22,21 +24,18 @@ public record Lineage(List<Long> versions) {
     }
 
     public Lineage then(long version) {
-        return new Lineage(Stream.concat(versions.stream(), Stream.of(version))
-                .skip(Math.max(0, versions.size() + 1 - VERSIONS_MAX))
-                .toList());
+        return new Lineage(Stream.concat(versions.stream(), Stream.of(version)).toList());
     }
 
-    /** Whether the two share no version, and the later may have forgotten that it began before the other ended. */
-    boolean isOutOfSightOf(Lineage other) {
-        return (last() > other.last() ? this : other).versions.size() == VERSIONS_MAX
-                && Collections.disjoint(versions, other.versions);
+    public boolean isFull() {
+        return versions.size() >= VERSIONS_MAX;
     }
 
     /** Whether the other has gone on past a version of this one, and does not list it. */
     boolean isPassedOverBy(Lineage other) {
         return versions.stream()
-                .anyMatch(version ->
-                        version > other.versions.get(0) && version < other.last() && !other.versions.contains(version));
+                .anyMatch(version -> version > other.versions.get(0)
+                        && version < other.last()
+                        && Collections.binarySearch(other.versions, version) < 0);
     }
 }

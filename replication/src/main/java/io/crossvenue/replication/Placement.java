@@ -32,16 +32,14 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
 
     /** Whether the two differ by a move, and the other's history has gone on without some version of this one. */
     public boolean isPassedOverBy(Placement other) {
-        // No router ever leaves the list, which shows this even once the lineage has forgotten it.
+        // No router ever leaves the list, which shows this even where an earlier release kept no lineage.
         boolean unlists = other.version() > version() && other.routers.size() < routers.size();
         return !epochs().equals(other.epochs()) && (unlists || lineage.isPassedOverBy(other.lineage));
     }
 
     /** Whether both have gone on since a restore parted them. One that ended before the other began was only given up. */
     public boolean rivals(Placement other) {
-        return lineage.isOutOfSightOf(other.lineage)
-                ? isPassedOverBy(other) || other.isPassedOverBy(this)
-                : isPassedOverBy(other) && other.isPassedOverBy(this);
+        return isPassedOverBy(other) && other.isPassedOverBy(this);
     }
 
     /**

@@ -30,15 +30,15 @@ class LineageTest {
     }
 
     @Test
-    void noLinePartsFromItsOwnPastHoweverMuchItHasForgotten() {
+    void noLinePartsFromItsOwnPastHoweverLongItIs() {
         List<Lineage> past = new ArrayList<>();
         Lineage line = Lineage.of(0);
-        for (long version = 1; version < 3 * Lineage.VERSIONS_MAX; version++) {
+        for (long version = 1; version < 768; version++) {
             past.add(line);
             line = line.then(version);
         }
 
-        assertThat(line.versions()).hasSize(Lineage.VERSIONS_MAX);
+        assertThat(line.versions()).hasSize(768);
         Lineage now = line;
         assertThat(past).noneMatch(earlier -> earlier.isPassedOverBy(now) || now.isPassedOverBy(earlier));
     }
@@ -52,6 +52,15 @@ class LineageTest {
 
         assertThat(IntStream.range(0, 7).filter(router -> live.outlives(restored, router)))
                 .containsExactly(3, 4, 5, 6);
+    }
+
+    @Test
+    void aLaterPlacementWithFewerRoutersPassesOverOneThatHasNoLineage() {
+        Placement grown = placement("2", 6, new ShardPlacement(2, List.of(3, 4, 5), List.of(), List.of(3, 4, 5), -1));
+        Placement restored =
+                placement("3", 3, new ShardPlacement(0, List.of(0, 1, 2), List.of(), List.of(0, 1, 2), -1));
+
+        assertThat(grown.isPassedOverBy(restored)).isTrue();
     }
 
     private static Placement placement(String versions, int routers, ShardPlacement shard) {

@@ -36,7 +36,8 @@ public final class PlacementFormat {
     static byte[] encode(Revision revision) {
         Placement placement = revision.placement();
         int items = 1 + placement.routers().size() + placement.shards().size();
-        return SEAL.wrap(items * ITEM_BYTES_MAX + Lineage.VERSIONS_MAX * Long.BYTES, to -> {
+        int lineageBytes = placement.lineage().versions().size() * Long.BYTES;
+        return SEAL.wrap(items * ITEM_BYTES_MAX + lineageBytes, to -> {
             to.putLong(revision.base())
                     .putLong(placement.version())
                     .putInt(placement.routers().size());

@@ -1,6 +1,7 @@
 package io.crossvenue.replication.placement;
 
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Lineage;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -142,6 +143,9 @@ public final class PlacementKeeper {
         }
         if (wanted.equals(current()) && current().version() >= leastVersion) {
             done.complete(progressNow());
+        } else if (proposalsLeft == PROPOSALS_MAX && current().lineage().isFull()) {
+            done.completeExceptionally(new IllegalArgumentException(
+                    "the placement has had " + Lineage.VERSIONS_MAX + " versions, which is all that a cluster keeps"));
         } else if (proposalsLeft == 0) {
             done.completeExceptionally(new TimeoutException("shard 0's leader has not recorded the change"));
         } else {
