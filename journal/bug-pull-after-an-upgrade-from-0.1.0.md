@@ -1,10 +1,12 @@
-# A pull just after an upgrade from 0.1.0 can be undone (open)
+# A pull just after an upgrade from 0.1.0 was undone
 
 **Found by** a model-run tester of the operator's tools. One router was upgraded from 0.1.0, pulled 299 children and was killed. The other two then started, and sent all 299 again. They were cancelled once the first was back.
 
-**Cause.** 0.1.0 did not log the cancels by which it moved a child. So until a venue has listed twice, a leader takes an unlogged cancel of such an order for a move, and rests the order again.
+**Cause.** 0.1.0 did not log the cancels by which it moved a child. So until a venue has listed twice, a leader took an unlogged cancel of such an order for a move, and rested the order again.
 
-**Why it stays.** The two routers that are up have the same logs in both cases, and a venue says only that the desk asked for the cancel. Ending every such order would obey the pull,
-but would cancel each order that was being moved when 0.1.0 stopped, in every upgrade. The pull needs no leader to have run since the upgrade, and its router to go down before one does.
+**Fix.** Such a cancel ends its order, with the reason `operator`, unless a logged amendment explains it. The routers that are up have the same logs in both cases, and a venue says only that the desk asked for the cancel.
+So one of the two must be treated as the other. An order that ends early can be sent again, and a trade after a pull cannot be taken back.
 
-**Test.** `CancelLogTest.aPullJustAfterTheUpgradeIsNotTakenForSuchAMove` is expected to fail. The test before it has the same steps, and needs the opposite.
+**Cost.** In every upgrade from 0.1.0, an order whose child was being cancelled at the moment of the stop is cancelled, where it used to be moved.
+
+**Test.** `CancelLogTest.aPullJustAfterTheUpgradeEndsTheOrderWithNoAlarm`. It replaces a test with the same steps, which held that the move goes on.

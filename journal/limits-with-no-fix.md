@@ -17,6 +17,5 @@ Other limits have arguments of their own:
 - [Size behind a lost child, on a venue with no rule against self-trades](bug-lost-resting-child-hides-a-venue.md)
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
 - [The repeat of a forgotten order that no venue names](bug-forgotten-order-trades-again.md)
-- [A pull just after an upgrade from 0.1.0](bug-pull-after-an-upgrade-from-0.1.0.md)
 - [A ClOrdID that is reused before its refusal is known to be read](bug-refused-name-outlives-its-refusal.md)
 - [Cancels after a power cut, with a shard still down](desk-leads.md)

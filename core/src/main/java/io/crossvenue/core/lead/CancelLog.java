@@ -114,10 +114,10 @@ final class CancelLog {
         }
         if (!history.cancelMayBeUnlogged(order, child.venue())) {
             proposals.propose(new Command.UnloggedCancel(child.venue(), child.id()));
-        } else if (history.awaits(order, child.venue()) && order.amending() == null) {
-            // This may have been a move, or a trader's cancel made after a backup. Ending the order is safe in both
-            // cases.
-            proposals.propose(new Command.StopOrder(order.number(), Stop.TRADER, ""));
+        } else if (order.amending() == null) {
+            // It was a move, a pull, or a trader's cancel made after a backup. Ending the order is safe in each case.
+            Stop stop = history.awaits(order, child.venue()) ? Stop.TRADER : Stop.OPERATOR;
+            proposals.propose(new Command.StopOrder(order.number(), stop, ""));
         } else {
             proposals.propose(new Command.CancelChild(order.number(), child.id()));
         }

@@ -4,7 +4,6 @@ import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -20,8 +19,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A cancel commits before it leaves, so one that only the venue knows of shows that the log has lost history. */
 class CancelLogTest {
@@ -193,30 +190,22 @@ class CancelLogTest {
         assertThat(shard.ledger.history().loss()).isNotEmpty();
     }
 
-    @Test
-    void theUnloggedMoveOfAnEarlierReleaseGoesOnWithNoAlarm() {
+    /** A venue reports a pull's cancel just as it does a move that 0.1.0 did not log. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aPullJustAfterTheUpgradeEndsTheOrderWithNoAlarm(boolean listedOnce) {
         long order = shard.restOnA();
         shard.leader.propose(new Command.BeginChecks(1));
-        listed("A");
+        if (listedOnce) {
+            listed("A");
+        }
         confirmCancel();
         shard.waitMillis(2_000);
 
-        assertThat(shard.order(order).children()).hasSize(2);
+        assertThat(shard.order(order).children()).hasSize(1);
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.OPERATOR);
         assertThat(shard.ledger.alerts()).isEmpty();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A venue reports a pull's cancel just as it does the unlogged move of 0.1.0",
-            withExceptions = MultipleFailuresError.class)
-    void aPullJustAfterTheUpgradeIsNotTakenForSuchAMove() {
-        long order = shard.restOnA();
-        shard.leader.propose(new Command.BeginChecks(1));
-        confirmCancel();
-        shard.waitMillis(2_000);
-
-        assertSoftly(
-                promise -> promise.assertThat(shard.order(order).children()).hasSize(1));
     }
 
     @Test
