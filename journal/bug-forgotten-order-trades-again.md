@@ -23,6 +23,20 @@ The wait after a large loss is longer, since lists used to end after 10,000 forg
 **What stays, and why.** Nothing outside the lost log knows the key of an order at a venue that cannot list, or of one from an earlier release. Those, and the oldest past the bound, can trade again.
 They never get 410: the ledger notes that some order may be unnamed, and late submits then get 504 for half of `retentionDays`, which is as far ahead as an `enterBy` can be.
 
+The argument, case by case. In one history a submit traded and was forgotten, and it now comes again. In the other, a different submit traded and was forgotten, and this one is new. The disks and the request are the same, so only a venue can tell them apart.
+
+| Case | What the venue can tell | Verdict |
+|---|---|---|
+| It is away, and was waived | Nothing. | No fix. Without the waiver nothing trades. |
+| 0.3.0 or earlier took the order | Ids that are the same in both histories. | No fix. |
+| It cannot list, and was waived | The state of a child whose id is given. That id has the order's number, which starts from the microsecond at which a forgotten term began, so it cannot be guessed. | No fix with these ids. |
+| Past 250,000 forgotten children | The tag, if the whole list is read. | A bound, not a proof. Lifting it needs the tags on disk, and keeps the desk closed for up to a million pages. |
+
+Ids that follow from the key alone would let a leader ask a venue that cannot list. They were not built. An id must also be new after a restore and after retention, which is what the number is for, and it must begin with its order's id.
+Every submit would also wait for a query to each such venue, for a week after each start with no witness.
+
+Refusing every submit that might be a repeat is safe in all four cases, but a new submit looks the same, so that is stopping for `retentionDays`. An operator can choose it by withholding the waiver, or by leaving the kill switch on.
+
 **Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain` there is expected to fail.
 
 On real processes, the check's restore plan with seed 2 then broke no promise in 5,385 orders. One forgotten order was entered again, and the two filled no more than its size together.

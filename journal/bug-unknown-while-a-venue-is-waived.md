@@ -10,6 +10,6 @@ A 503 would have stopped that search, for as long as the venue was away. These 5
 
 **Cost.** Meanwhile a mistyped id gets 504 too, even after a plain power cut or at a first start.
 
-**What stays.** A venue that cannot list is not doubted unless a loss shows. Otherwise its desk would have no 404 for a week after each such start.
+A venue that cannot list was [mended later](bug-unknown-at-a-venue-that-cannot-list.md).
 
 **Tests.** `VenueAwayAtStartTest.noOrderIsCalledUnknownUntilAWaivedVenueHasListed`, `RequestOrderTest.aNameThatMayBeLostIsNotCalledUnknownAndIsStillKeptOut` and `CommandOutcomeTest.aCallAboutALostOrderIsNotRepeatedAndNoRepeatIsAdvised`.

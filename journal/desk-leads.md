@@ -27,5 +27,8 @@ Spreading it as a stop would lose its guard against undoing an operator's decisi
 
 ## A returning shard waits while its router's desk has forked and shard 0 is down
 
-By reading: `Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.
+`Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.
 The other branch may hold a kill or a revocation that this shard lacks, and only shard 0 can merge the two. So it waits, as after a power cut. No child is sent meanwhile, and a pull cancels those that rest.
+
+`DeskForkTest.soDoesOneWhoseRouterHasAnotherBranchOfTheDesk` shows it, and is expected to fail. The test before it has the same steps with no fork.
+Letting only cancels through was considered. It needs a check of the key against both branches, at the front and at the leader, and a mistake there would serve a revoked key.

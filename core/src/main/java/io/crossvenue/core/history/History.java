@@ -52,13 +52,11 @@ public interface History {
     long unnamedThroughMicros();
 
     /**
-     * Whether an order that cannot be found may be such a lost one, from after this time. A start alone is no reason to think
-     * so, once no list is to come. While the shard is closed, {@link #doubting} applies instead.
+     * Whether an order that cannot be found may be such a lost one, from after this time. No loss need have shown, since the
+     * venue that could show it may be unable to list. While the shard is closed, {@link #doubting} applies instead.
      */
     default boolean mayLackOrdersSince(long micros) {
-        return unnamedThroughMicros() > Math.max(0, micros)
-                && !restart().closed()
-                && (lastLossMicros() != 0 || !restart().unchecked().isEmpty());
+        return unnamedThroughMicros() > Math.max(0, micros) && !restart().closed();
     }
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */

@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
@@ -18,11 +19,14 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.venue.config.VenueSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Shard 0 is restored from a backup, and so loses changes to the desk that others still hold. */
 class DeskForkTest {
@@ -79,13 +83,7 @@ class DeskForkTest {
         backUp();
         change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
         // Shard 1 can elect no leader, and only its log has the revocation.
-        List<Routers.Node> others = routers.nodes.subList(3, 6);
-        others.forEach(other -> other.host.kill());
-        for (int i = 0; i < others.size(); i++) {
-            routers.world.partition(others.get(i).machine, others.get((i + 1) % others.size()).machine);
-        }
-        restoreFiles();
-        others.forEach(Routers.Node::start);
+        takeShard1AwayAndRestore();
         Routers.Node node = routers.nodes.get(0);
         routers.await(
                 () -> routers.result(node.send(front -> CompletableFuture.completedFuture(front.anyLeaderInReach()))));
@@ -103,6 +101,64 @@ class DeskForkTest {
         assertThat(deskOf(node).revoked("stolen")).isTrue();
         assertThat(deskOf(node).history()).last().extracting(Revision::by).isEqualTo(DeskRepair.AUTHOR);
         assertThat(onReopening).isEqualTo(deskOf(node).version());
+    }
+
+    @Test
+    void aReturningShardTakesACancelWhileARestoredShard0IsDown() {
+        assertThat(liveAfterACancelOnTheReturningShard(false)).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Either branch may hold a kill or a revocation, and only shard 0 can merge them",
+            withExceptions = MultipleFailuresError.class)
+    void soDoesOneWhoseRouterHasAnotherBranchOfTheDesk() {
+        long live = liveAfterACancelOnTheReturningShard(true);
+
+        assertSoftly(promise -> promise.assertThat(live).isZero());
+    }
+
+    /** Shard 1 is away while shard 0 is restored, and is back only once shard 0 is down again. */
+    private long liveAfterACancelOnTheReturningShard(boolean forked) {
+        routers = Routers.spread(5, 2, 6);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        String onShard1 = OrderIds.shardOfContract("C0", 2) == 1 ? "C0" : Routers.onAnotherShard(2);
+        String onShard0 = onShard1.equals("C0") ? Routers.onAnotherShard(2) : "C0";
+        OrderKey key = new OrderKey(ANN.name(), onShard1, "resting");
+        routers.ask(front -> front.submit(key, RESTING));
+        routers.await(() -> routers.liveAtVenue() == 1);
+        backUp();
+        change(new DeskChange.AddKey(ANN.name(), "lost"));
+        if (forked) {
+            // The venue will show this order as forgotten, and shard 0 will then save a kill switch.
+            routers.ask(front -> front.submit(new OrderKey(ANN.name(), onShard0, "forgotten"), RESTING));
+            routers.await(() -> routers.liveAtVenue() == 2);
+        }
+        List<Routers.Node> others = takeShard1AwayAndRestore();
+        routers.runFor(10_000);
+        assertThat(routers.liveAtVenue()).isOne();
+        assertThat(others).noneMatch(Routers.Node::leads);
+        routers.nodes.subList(0, 3).forEach(node -> node.host.kill());
+        routers.world.healAll();
+        routers.await(() -> others.stream().anyMatch(Routers.Node::leads));
+        routers.runFor(10_000);
+
+        routers.nodes.get(4).send(front -> front.cancel(ANN, new OrderRef.ByKey(key)));
+        routers.runFor(20_000);
+        return routers.liveAtVenue();
+    }
+
+    /** Returns its routers, which run but cannot reach each other. */
+    private List<Routers.Node> takeShard1AwayAndRestore() {
+        List<Routers.Node> others = routers.nodes.subList(3, 6);
+        others.forEach(other -> other.host.kill());
+        for (int i = 0; i < others.size(); i++) {
+            routers.world.partition(others.get(i).machine, others.get((i + 1) % others.size()).machine);
+        }
+        restoreFiles();
+        others.forEach(Routers.Node::start);
+        return others;
     }
 
     private void loseASwitchAndARevocation() {

@@ -246,6 +246,20 @@ class VenueAwayAtStartTest {
         assertThat(answersAbout(new OrderRef.ByKey(Routers.key("other")))).containsOnly(Refusal.Kind.NOT_FOUND);
     }
 
+    @Test
+    void norAfterTheWaiverOfAVenueThatCannotListThoughNoLossShows() {
+        adapter.cannotList = true;
+        backUp();
+        OrderRef byId = new OrderRef.ById(routers.rest("forgotten").id());
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(30_000);
+
+        assertThat(health().lostHistory()).isEmpty();
+        assertThat(answersAbout(byId)).containsOnly(Refusal.Kind.FORGOTTEN);
+        assertThat(answersAbout(new OrderRef.ByKey(Routers.key("forgotten")))).containsOnly(Refusal.Kind.MAY_BE_LOST);
+    }
+
     private List<Refusal.Kind> answersAbout(OrderRef ref) {
         return routers.nodes.stream()
                 .flatMap(node -> Stream.of(
