@@ -144,7 +144,8 @@ class DeskForkTest {
         routers.await(() -> others.stream().anyMatch(Routers.Node::leads));
         routers.runFor(10_000);
 
-        routers.nodes.get(4).send(front -> front.cancel(ANN, new OrderRef.ByKey(key)));
+        CompletableFuture<?> cancel = routers.nodes.get(4).send(front -> front.cancel(ANN, new OrderRef.ByKey(key)));
+        routers.await(cancel::isDone);
         routers.runFor(20_000);
         return routers.liveAtVenue();
     }
