@@ -52,6 +52,7 @@ public final class Leader {
     /** Orders that only rest are looked at once the calls that waited for this leader have been served. */
     private static final long RECONSIDER_MANY_AFTER_NS = 500 * Time.MILLIS;
 
+    private final Ledger committed;
     private final int shards;
     private final HeldTime time;
     private final Tactics tactics;
@@ -119,6 +120,7 @@ public final class Leader {
 
     /** Stands by on a follower. Until {@link #begin}, it takes only {@link #prepareNext} and {@link #follow}. */
     public Leader(Ledger committed, Market market, int shards, Time clocks, Tactics tactics, Listener listener) {
+        this.committed = committed;
         this.shards = shards;
         time = new HeldTime(clocks);
         this.tactics = tactics;
@@ -329,7 +331,7 @@ public final class Leader {
 
     /** The desk's part in the contract's books. A standby knows it too. */
     public OwnSizes ownSizes(String contract, long wallMicros) {
-        return liquidity.restingSizes.of(contract, wallMicros);
+        return liquidity.restingSizes.of(contract, wallMicros, committed);
     }
 
     /** Listings whose venues do not know their symbols, where that looks like a mistake. */

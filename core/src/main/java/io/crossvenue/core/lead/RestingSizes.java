@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
@@ -108,8 +109,8 @@ final class RestingSizes {
         this.liquidity = liquidity;
     }
 
-    /** Good until the ledger or the books next change. */
-    OwnSizes of(String contract, long wallMicros) {
+    /** Good until the ledger or the books next change. A child that the committed ledger lacks cannot have left. */
+    OwnSizes of(String contract, long wallMicros, Ledger committed) {
         dropOld(wallMicros);
         Reading reading = new Reading(contract, wallMicros);
         ended.stream().filter(reading::feedIsBefore).forEach(gone -> reading.add(gone.order, gone.child, gone.size));
@@ -125,8 +126,13 @@ final class RestingSizes {
         for (Pending each : pending.values()) {
             Book book = reading.bookOf(each.order, each.child);
             if (book != null) {
-                reading.doubt(
-                        each.order, each.child, liquidity.own(book).sizeOf(Liquidity.ownChild(each.order, each.child)));
+                long size = liquidity.own(book).sizeOf(Liquidity.ownChild(each.order, each.child));
+                Order saved = committed.orders().byNumber(each.order.number());
+                if (saved != null && saved.child(each.child.id()) != null) {
+                    reading.doubt(each.order, each.child, size);
+                } else {
+                    reading.add(each.order, each.child, -size);
+                }
             }
         }
         return reading;

@@ -491,6 +491,17 @@ class OwnOrdersTest {
     }
 
     @Test
+    void aChildThatIsNotYetSavedIsNoPartOfTheBook() {
+        shard.a.asks(5_400, 400);
+        shard.logStalled = true;
+        shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+        shard.waitMillis(10);
+        shard.a.feedCatchesUp();
+
+        assertThat(othersOnTheBestOffer()).containsOnly(400L);
+    }
+
+    @Test
     void aChildThatCameAndWentAheadOfTheFeedIsNoPartOfTheBook() {
         shard.a.asks(5_400, 400);
         shard.a.feedCatchesUp();
