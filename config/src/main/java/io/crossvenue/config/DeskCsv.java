@@ -136,6 +136,13 @@ public final class DeskCsv {
                 given.keyHashes().stream().noneMatch(desk::mayHaveRevoked),
                 "this may be a key that was revoked before the upgrade to 0.4.0; empty the cell, and give any new key with: crossvenue admin issue-key "
                         + given.name());
+        // The desk sees only a sheet's outcome, in which another row may have replaced the key.
+        Trader holder = given.keyHashes().isEmpty()
+                ? null
+                : desk.traderWithKeyHash(given.keyHashes().get(0));
+        Refusal.require(
+                holder == null || holder.name().equals(given.name()),
+                "this key is already in use, and cannot pass to another trader");
         Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());
         return new Trader(
                         given.name(),

@@ -80,6 +80,12 @@ class DeskCsvEditTest {
     }
 
     @Test
+    void aKeyThatASheetReplacesDoesNotPassToAnotherTrader() {
+        assertThatThrownBy(() -> trader("name,key\nann,the-second-key-of-ann\nbob," + KEY))
+                .hasMessageContainingAll("line 3", "already in use");
+    }
+
+    @Test
     void aTokenIdKeepsEveryDigit() {
         String token = "21742633143463906290569050155826241533067272736897614950488156847949938836455";
 
