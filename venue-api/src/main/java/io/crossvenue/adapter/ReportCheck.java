@@ -1,4 +1,5 @@
 package io.crossvenue.adapter;
+import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Execution;
@@ -39,10 +40,12 @@ public final class ReportCheck {
                 .toList();
     }
 
-    private static boolean sound(VenueReport.Found report) {
-        return report.filled() >= 0
-                && report.filled() <= SIZE_MAX
-                && report.executions().stream().allMatch(ReportCheck::sound);
+    public static boolean sound(VenueReport.Found report) {
+        return possibleSize(report.filled()) && report.executions().stream().allMatch(ReportCheck::sound);
+    }
+
+    public static boolean sound(ListedChild child) {
+        return possibleSize(child.filled()) && possibleSize(child.size());
     }
 
     private static boolean sound(Execution fill) {
@@ -51,6 +54,10 @@ public final class ReportCheck {
                 && fill.price() >= 0
                 && fill.price() <= Dollars.ONE
                 && fill.feePossible();
+    }
+
+    private static boolean possibleSize(long size) {
+        return size >= 0 && size <= SIZE_MAX;
     }
 
     /** No export's span would hold a fill or a correction with an impossible date. Undated, it goes by when the router heard of it. */

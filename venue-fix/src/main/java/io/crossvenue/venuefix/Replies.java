@@ -36,7 +36,7 @@ final class Replies {
             ChildState state = state(answer.state());
 
             return state == null
-                    ? new VenueReport.NotFound(id, at, answer.queryId(), answer.asOfMicros())
+                    ? notFound(answer)
                     : new VenueReport.Found(
                             id,
                             at,
@@ -48,7 +48,9 @@ final class Replies {
                             Trouble.NONE,
                             words(answer.reason()));
         } else if (reply instanceof Reply.Reduced reduced) {
-            return new VenueReport.Reduced(id, at, reduced.size());
+            return reduced.size() > 0 && reduced.filled() >= 0
+                    ? new VenueReport.Reduced(id, at, reduced.size())
+                    : new VenueReport.Unclear(id, at, About.CANCEL, Trouble.NONE);
         } else if (reply instanceof Reply.CancelRefused refused) {
             return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
         }
@@ -64,9 +66,7 @@ final class Replies {
                         order.state() == Reply.State.WORKING,
                         order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
                         order.filled(),
-                        order.state() == Reply.State.WORKING || order.state() == Reply.State.FILLED
-                                ? order.filled() + order.left()
-                                : 0))
+wholeSize(order)))
                 .toList();
         return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
     }
@@ -86,6 +86,21 @@ final class Replies {
                         ""))
                 .toList();
         return new CorrectionPage(page.id(), at, reports, page.nextCursor());
+    }
+
+    /** A child that the venue does not have has filled nothing. Any other size is impossible, and must not pass for proof. */
+    private static VenueReport notFound(Reply.Status answer) {
+        return answer.filled() == 0
+                ? new VenueReport.NotFound(answer.id(), answer.atMicros(), answer.queryId(), answer.asOfMicros())
+                : new VenueReport.Found(
+                        answer.id(), answer.atMicros(), answer.queryId(), answer.asOfMicros(), ChildState.PENDING, Reply.IMPOSSIBLE_SIZE, List.of(), Trouble.NONE, "");
+    }
+
+    private static long wholeSize(Reply.Listed order) {
+        if (order.state() != Reply.State.WORKING && order.state() != Reply.State.FILLED) {
+            return 0;
+        }
+        return order.left() < 0 ? Reply.IMPOSSIBLE_SIZE : order.filled() + order.left();
     }
 
     private static String words(Reply.Reason reason) {

@@ -1,4 +1,6 @@
 package io.crossvenue.venuefix;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -52,6 +54,32 @@ class RepliesTest {
         Reply answer = new Reply.Status("c1", 900, 7, 100, State.NOT_FOUND, 0, List.of());
 
         assertThat(Replies.read(answer)).isEqualTo(new VenueReport.NotFound("c1", 900, 7, 100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Reply.IMPOSSIBLE_SIZE, 40})
+    void aNotFoundWithAFilledSizeIsAnImpossibleAnswerAndProvesNothing(long filled) {
+        VenueReport answer = Replies.read(new Reply.Status("c1", 900, 7, 100, State.NOT_FOUND, filled, List.of()));
+
+        assertThat(answer).isInstanceOf(VenueReport.Found.class);
+        assertThat(ReportCheck.vetted(answer)).isEqualTo(new VenueReport.Unclear("c1", 900, About.QUERY, Trouble.NONE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 0", "0, 0", "50, -1"})
+    void aReductionWithAnImpossibleSizeIsNotConfirmed(long size, long filled) {
+        assertThat(Replies.read(new Reply.Reduced("c1", 5, size, filled)))
+                .isEqualTo(new VenueReport.Unclear("c1", 5, About.CANCEL, Trouble.NONE));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 50, false", "50, -1, false", "50, 50, true"})
+    void oneImpossibleSizeOfAListedChildIsNotHiddenByTheOther(long filled, long left, boolean sound) {
+        Reply.Listed order = new Reply.Listed("c1", "C", true, State.WORKING, filled, left, Reason.NONE);
+
+        assertThat(Replies.page(new Reply.MassStatus("list1", 5, 5, List.of(order), 0)).children())
+                .map(ReportCheck::sound)
+                .containsExactly(sound);
     }
 
     @Test

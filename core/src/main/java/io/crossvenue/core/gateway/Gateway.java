@@ -47,6 +47,7 @@ public final class Gateway {
     private final CorrectionPoller corrections;
     private final ChildReductions reductions;
     private final ReplyJudge replies;
+    private final ImpossibleFigures impossibleFigures;
     private VenueTerms venue;
 
     /** Hears what a gateway learns. */
@@ -102,6 +103,7 @@ public final class Gateway {
         massStatus = new MassStatus(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
         replies = new ReplyJudge(venue.name(), time, poller, expiry, reductions, listener);
+        impossibleFigures = new ImpossibleFigures(venue.name(), poller, corrections, listener);
     }
 
     public VenueTerms terms() {
@@ -414,18 +416,8 @@ public final class Gateway {
         massStatus.received(page);
     }
 
-    /** The child may have traded on any terms, and so may the next. */
-    public void answeredImpossibly(String childId) {
-        if (poller.watch(childId) != null) {
-            listener.untrustworthy(venue.name(), childId, "answered with an impossible size, price or fee");
-        }
-    }
-
-    /** The page is what is left without its impossible entries, of which one was about this child. */
-    public void listedImpossibly(String childId, CorrectionPage rest) {
-        clock(rest.atMicros());
-        corrections.receivedInPart(rest); // First, since it looks at whether the last quarantine was lifted.
-        listener.untrustworthy(venue.name(), childId, "listed a correction with an impossible size, price or fee");
+    public ImpossibleFigures impossibleFigures() {
+        return impossibleFigures;
     }
 
     /** The page is asked for again in any case. */

@@ -1,4 +1,6 @@
 package io.crossvenue.lab.history;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.crossvenue.core.venue.ListedChild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -108,6 +110,28 @@ class AdapterFaultsTest {
         assertThat(routers.trade("second", 100).children())
                 .extracting(Child::venue)
                 .containsExactly("alder");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-1, 100", "0, -1"})
+    void aChildThatIsListedWithAnImpossibleSizeQuarantinesItsVenueWhichStillTakesCancels(long filled, long size) {
+        adapters.get(routers.leader().id).listsAs = child -> new ListedChild(
+                child.childId(), child.symbol(), child.side(), child.open(), child.cancelledOnRequest(), filled, size);
+        for (int i = 0; i < 3; i++) {
+            routers.rest("resting" + i);
+        }
+
+        routers.play(new VenueEvent.Cut(0.1));
+        routers.runFor(3_000);
+
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .filteredOn(alert -> alert.text().contains("impossible"))
+                .hasSize(1);
+        assertThat(routers.count(RouterEvent.HISTORY_LOST)).isZero();
+        assertThat(routers.liveAtVenue()).isZero();
+        assertThat(routers.trade("second", 100).children())
+                .extracting(Child::venue)
+                .containsExactly("birch");
     }
 
     private FaultyAdapter spoilsABust() {

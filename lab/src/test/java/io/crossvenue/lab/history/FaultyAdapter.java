@@ -1,4 +1,6 @@
 package io.crossvenue.lab.history;
+import io.crossvenue.core.venue.StatusPage;
+import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
@@ -37,6 +39,8 @@ final class FaultyAdapter extends ForwardingAdapter {
     /** Every report that its order sessions hear goes through this. */
     UnaryOperator<VenueReport> reportsAs = UnaryOperator.identity();
 
+    /** And every child in a list goes through this. */
+    UnaryOperator<ListedChild> listsAs = UnaryOperator.identity();
     /** Its order sessions say that alder gives no lists. */
     boolean cannotList;
 
@@ -64,6 +68,11 @@ final class FaultyAdapter extends ForwardingAdapter {
                                     .map(VenueReport.class::cast)
                                     .map(reportsAs)
                                     .toList());
+                case "statusPage" -> {
+                    StatusPage page = (StatusPage) given[0];
+                    List<ListedChild> children = page.children().stream().map(listsAs).toList();
+                    listener.statusPage(new StatusPage(page.requestId(), page.atMicros(), page.asOfMicros(), children, page.nextCursor()));
+                }
                 case "correctionPage" -> {
                     CorrectionPage page = (CorrectionPage) given[0];
                     List<VenueReport.Found> reports = page.reports().stream()

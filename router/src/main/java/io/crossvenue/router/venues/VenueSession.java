@@ -1,4 +1,5 @@
 package io.crossvenue.router.venues;
+import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.ReportCheck;
@@ -108,21 +109,28 @@ public final class VenueSession {
         @Override
         public void statusPage(StatusPage page) {
             if (live()) {
-                gateway.received(page);
+                List<ListedChild> children = page.children().stream().map(this::vetted).toList();
+                gateway.received(new StatusPage(
+                        page.requestId(), page.atMicros(), page.asOfMicros(), children, page.nextCursor()));
             }
         }
 
         @Override
         public void correctionPage(CorrectionPage page) {
-            if (live()) {
-                CorrectionPage possible = new CorrectionPage(
-                        page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor());
-                page.reports().stream()
-                        .filter(report -> ReportCheck.vetted(report) instanceof VenueReport.Unclear)
+            if (!live()) {
+                return;
+            }
+            CorrectionPage possible = new CorrectionPage(
+                    page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor());
+            if (possible.reports().size() == page.reports().size()) {
+                gateway.received(possible);
+            } else {
+                VenueReport spoiled = page.reports().stream()
+                        .filter(report -> !ReportCheck.sound(report))
                         .findFirst()
-                        .ifPresentOrElse(
-                                report -> gateway.listedImpossibly(report.childId(), possible),
-                                () -> gateway.received(possible));
+                        .orElseThrow();
+                gateway.clock(page.atMicros());
+                gateway.impossibleFigures().inCorrections(spoiled.childId(), possible);
             }
         }
 
@@ -161,9 +169,19 @@ public final class VenueSession {
             if (report instanceof VenueReport.Found found
                     && found.queryId() != 0
                     && vetted instanceof VenueReport.Unclear) {
-                gateway.answeredImpossibly(found.childId());
+                gateway.impossibleFigures().inAnswer(found.childId());
             }
             return vetted;
+        }
+
+        /** A child with an impossible size stays in its list, so that it is still looked for, and cancelled if need be. */
+        private ListedChild vetted(ListedChild child) {
+            if (ReportCheck.sound(child)) {
+                return child;
+            }
+            gateway.impossibleFigures().inList(child.childId());
+            return new ListedChild(
+                    child.childId(), child.symbol(), child.side(), child.open(), child.cancelledOnRequest(), 0);
         }
 
         private boolean live() {

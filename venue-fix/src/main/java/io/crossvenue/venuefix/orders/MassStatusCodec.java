@@ -117,8 +117,8 @@ final class MassStatusCodec {
                 in.text(Tag.SYMBOL),
                 Dialect.either(in, Tag.SIDE, '1', '2'),
                 ReplyReader.state(in),
-                in.number(Tag.CUM_QTY, 0, ReplyReader.SIZE_MAX),
-                in.number(Tag.LEAVES_QTY, 0, ReplyReader.SIZE_MAX),
+                ReportedFigures.filled(in),
+                ReportedFigures.size(in, Tag.LEAVES_QTY),
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }
 }

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
  * microseconds since the epoch on the venue's clock.
  */
 public sealed interface Reply {
+    /** In place of a size that could not be read. */
+    long IMPOSSIBLE_SIZE = -1;
+
     /** The child's client order id, or that of the request for a list which this answers. */
     String id();
 

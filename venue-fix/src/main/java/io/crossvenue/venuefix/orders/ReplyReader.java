@@ -28,8 +28,7 @@ final class ReplyReader {
                         new Reply.Reduced(
                                 in.text(Tag.CL_ORD_ID),
                                 in.micros(Tag.TRANSACT_TIME),
-                                in.number(Tag.ORDER_QTY, 1, SIZE_MAX),
-                                in.number(Tag.CUM_QTY, 0, SIZE_MAX));
+                                ReportedFigures.size(in, Tag.ORDER_QTY), ReportedFigures.filled(in));
                     default -> execution(in);
                 };
             case '9' ->
@@ -83,8 +82,7 @@ final class ReplyReader {
                 queryId,
                 in.micros(Tag.LAST_UPDATE_TIME),
                 reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
-                // The router sees no size in a "not found", which it may take as proof.
-                reason == Reason.UNKNOWN_ORDER ? in.number(Tag.CUM_QTY, 0, SIZE_MAX) : ReportedFigures.filled(in),
+ReportedFigures.filled(in),
                 trades,
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }

@@ -9,8 +9,6 @@ import io.crossvenue.fix.Tag;
  * venue. Closing the session instead would only let more children out at each logon.
  */
 record ReportedFigures(int price, long size, long feeMicros) {
-    private static final long IMPOSSIBLE_SIZE = -1;
-
     static ReportedFigures read(FixFields in, int priceTag, int sizeTag, int feeTag) {
         try {
             return new ReportedFigures(
@@ -18,16 +16,20 @@ record ReportedFigures(int price, long size, long feeMicros) {
                     in.number(sizeTag, 1, ReplyReader.SIZE_MAX),
                     in.decimal(feeTag, Dialect.MONEY_DECIMALS));
         } catch (MalformedException e) {
-            return new ReportedFigures(0, IMPOSSIBLE_SIZE, 0);
+            return new ReportedFigures(0, Reply.IMPOSSIBLE_SIZE, 0);
         }
     }
 
     /** The child's cumulative size, on the same terms. */
     static long filled(FixFields in) {
+        return size(in, Tag.CUM_QTY);
+    }
+
+    static long size(FixFields in, int tag) {
         try {
-            return in.number(Tag.CUM_QTY, 0, ReplyReader.SIZE_MAX);
+            return in.number(tag, 0, ReplyReader.SIZE_MAX);
         } catch (MalformedException e) {
-            return IMPOSSIBLE_SIZE;
+            return Reply.IMPOSSIBLE_SIZE;
         }
     }
 }

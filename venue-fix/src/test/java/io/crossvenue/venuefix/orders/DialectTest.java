@@ -139,15 +139,22 @@ class DialectTest {
                 .allMatch(least -> least < 0);
     }
 
-    @Test
-    void aNotFoundWhoseFilledSizeCannotBeReadProvesNothing() {
+    @ParameterizedTest
+    @ValueSource(strings = {"9.5", "-10", "99999999999999"})
+    void soDoSizesInANotFoundAReductionAndAList(String size) {
         DialectPair line = DialectPair.loggedOn();
-        line.desk.deliver(
-                DialectPair.frame(
-                        "35=8|34=2|11=A-1|60=20300101-00:00:00|150=I|39=8|103=5|14=9.5|790=7|779=20300101-00:00:00|"),
-                1000);
+        String child = "|11=A-1|60=20300101-00:00:00|779=20300101-00:00:00|14=" + size + "|";
+        String page = "35=8|34=4|584=list1|911=1|150=I|55=C|54=1|39=0|912=Y|20003=0|151=";
+        line.desk.deliver(DialectPair.frame("35=8|34=2|150=I|39=8|103=5|790=7" + child), 1000);
+        line.desk.deliver(DialectPair.frame("35=8|34=3|150=5|38=" + size + child), 1000);
+        line.desk.deliver(DialectPair.frame(page + size + child), 1000);
 
-        assertThat(line.replies).isEmpty();
+        assertThat(line.desk.closed).isFalse();
+        Reply.Status answer = (Reply.Status) line.replies.get(0);
+        Reply.Reduced reduced = (Reply.Reduced) line.replies.get(1);
+        Reply.Listed listed = ((Reply.MassStatus) line.replies.get(2)).orders().get(0);
+        assertThat(List.of(answer.filled(), reduced.size(), reduced.filled(), listed.filled(), listed.left()))
+                .containsOnly(Reply.IMPOSSIBLE_SIZE);
     }
 
     @Test
