@@ -17,8 +17,13 @@ public final class VenueExpiry {
     /** In place of a time left. */
     public static final long UNLIMITED = Long.MAX_VALUE;
 
-    /** A child that only a cancel will end is cancelled this long before its order expires, for the commit and the trip. */
+    /** A child that only a cancel will end is cancelled at least this long before its order expires, for the commit and the trip. */
     public static final long CANCEL_AHEAD_MICROS = 100_000;
+
+    /** The part of that which is for the trip. A longer trip adds to it. */
+    private static final long NEAR_TRIP_MICROS = 25_000;
+    /** The trips of a slow spell outlast it, and must not keep orders from resting for long. */
+    private static final long CANCEL_AHEAD_MAX_MICROS = 1_000_000;
 
     /** A venue's clock that seems this little ahead is taken to agree, since the shard's may be the slow one. */
     static final long SLACK_MICROS = 100_000;
@@ -96,7 +101,12 @@ public final class VenueExpiry {
     /** Whether it is time to cancel those of the order's resting children that their venue will not end. */
     public boolean cancelDue(Order order) {
         return order.terms().expireAtMicros() != 0
-                && order.terms().expiredAt(time.latestMicros() + CANCEL_AHEAD_MICROS);
+                && order.terms().expiredAt(time.latestMicros() + cancelAheadMicros());
+    }
+
+    public long cancelAheadMicros() {
+        long furtherMicros = timing.usualRoundTripNs() / 2 / 1_000 - NEAR_TRIP_MICROS;
+        return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS);
     }
 
     /** A commit can take any time, as when routers are paused. */

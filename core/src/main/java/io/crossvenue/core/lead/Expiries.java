@@ -28,6 +28,7 @@ final class Expiries {
     private final Time time;
     private final NearestFirst expired;
     private final EarlyWithdrawals early;
+    private final DistantCancels distant;
     private final Timetable toCancel;
 
     /** Orders that rest nowhere, whose venues have their expiry, or that have had a look since they expired. */
@@ -55,6 +56,7 @@ final class Expiries {
         unhurried = new Timetable(decisions.closings, time::wallMicros, this::closeNext);
         expired = new NearestFirst(proposals, distance);
         early = new EarlyWithdrawals(proposals, liquidity, time, decisions, distance, toCancel.queue);
+        distant = new DistantCancels(proposals, liquidity, time, decisions.endings, toCancel.queue);
     }
 
     /** Until now no timer is set, and the clock is not read: a standby may not know the time. */
@@ -118,6 +120,7 @@ final class Expiries {
             unhurried.wake();
         }
         early.watch();
+        distant.watch();
     }
 
     private boolean cancelNext() {

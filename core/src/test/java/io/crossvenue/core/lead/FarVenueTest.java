@@ -84,6 +84,28 @@ class FarVenueTest {
         assertThat(shard.a.orders).hasSize(sent);
     }
 
+    @ParameterizedTest
+    @CsvSource({"A, 0, 275, 200", "B, 0, 100, 99", "A, 1, 275, "})
+    void aChildThatItsVenueWillNotEndIsCancelledInTimeForItsOwnTrip(
+            String name, long expiryStepMicros, int restsUntilMillis, Integer cancelledByMillis) {
+        ScriptedVenue venue = name.equals("A") ? shard.a : shard.b;
+        venue.guarantees = Guarantees.ALL.withExpiry(expiryStepMicros);
+        learnTheTrip();
+        shard.a.asks(5_000, 0);
+        venue.orders.clear();
+        shard.submit(TestOrders.on(name, expiringIn(2_000)));
+        venue.reports(ChildState.WORKING, 0);
+
+        shard.waitMillis(2_000 - restsUntilMillis - 1);
+        assertThat(venue.cancels).isEmpty();
+        shard.waitMillis(restsUntilMillis + 1 - (cancelledByMillis == null ? 0 : cancelledByMillis));
+        assertThat(venue.cancels).hasSize(cancelledByMillis == null ? 0 : 1);
+
+        venue.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(1_000);
+        assertThat(venue.orders).hasSize(1);
+    }
+
     @Test
     void aVenueThatOnlyShortOrdersWantIsTriedAgainAfterAMinute() {
         learnTheTrip();
