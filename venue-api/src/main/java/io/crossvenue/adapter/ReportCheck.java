@@ -1,10 +1,10 @@
 package io.crossvenue.adapter;
-import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
 import java.util.List;

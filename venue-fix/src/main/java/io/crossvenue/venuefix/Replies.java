@@ -66,7 +66,7 @@ final class Replies {
                         order.state() == Reply.State.WORKING,
                         order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
                         order.filled(),
-wholeSize(order)))
+                        wholeSize(order)))
                 .toList();
         return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
     }
@@ -93,7 +93,15 @@ wholeSize(order)))
         return answer.filled() == 0
                 ? new VenueReport.NotFound(answer.id(), answer.atMicros(), answer.queryId(), answer.asOfMicros())
                 : new VenueReport.Found(
-                        answer.id(), answer.atMicros(), answer.queryId(), answer.asOfMicros(), ChildState.PENDING, Reply.IMPOSSIBLE_SIZE, List.of(), Trouble.NONE, "");
+                        answer.id(),
+                        answer.atMicros(),
+                        answer.queryId(),
+                        answer.asOfMicros(),
+                        ChildState.PENDING,
+                        Reply.IMPOSSIBLE_SIZE,
+                        List.of(),
+                        Trouble.NONE,
+                        "");
     }
 
     private static long wholeSize(Reply.Listed order) {

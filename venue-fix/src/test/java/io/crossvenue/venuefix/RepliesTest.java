@@ -1,6 +1,4 @@
 package io.crossvenue.venuefix;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.provider.CsvSource;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,7 +14,9 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Safety rule 3, where a venue's words become what they prove. */
 class RepliesTest {
@@ -77,7 +77,8 @@ class RepliesTest {
     void oneImpossibleSizeOfAListedChildIsNotHiddenByTheOther(long filled, long left, boolean sound) {
         Reply.Listed order = new Reply.Listed("c1", "C", true, State.WORKING, filled, left, Reason.NONE);
 
-        assertThat(Replies.page(new Reply.MassStatus("list1", 5, 5, List.of(order), 0)).children())
+        assertThat(Replies.page(new Reply.MassStatus("list1", 5, 5, List.of(order), 0))
+                        .children())
                 .map(ReportCheck::sound)
                 .containsExactly(sound);
     }

@@ -30,15 +30,26 @@ final class ChildCancels {
             return;
         }
         awaitContact = true;
-        if (poller.session() != null) {
-            poller.scheduler.cancel(watch);
-        } else {
+        if (poller.session() == null) {
             poller.awaitUnlessAsking(watch, Gateway.STUCK_NS); // The logon sends the cancel.
+        } else if (watch.asked == 0) {
+            cancelUnlessAbsent(watch);
+        } else {
+            poller.scheduler.cancel(watch);
         }
     }
 
     void connected(List<ChildWatch> written) {
-        written.stream().filter(ChildWatch::awaitsCancel).forEach(poller.scheduler::cancel);
+        written.stream().filter(ChildWatch::awaitsCancel).forEach(this::cancelUnlessAbsent);
+    }
+
+    /** Absent children gather for hours, and a logon that cancelled them all at once would leave no message for new ones. */
+    private void cancelUnlessAbsent(ChildWatch watch) {
+        if (watch.absent) {
+            watch.cancelDeferred = true;
+        } else {
+            poller.scheduler.cancel(watch);
+        }
     }
 
     void disconnected(List<ChildWatch> written) {
@@ -50,7 +61,7 @@ final class ChildCancels {
         boolean ordered = poller.finality.today == Finality.ORDERED && watch.leftUnder == Finality.ORDERED;
         boolean overdue = watch.cancelSentNs != ChildWatch.NEVER
                 && time.nowNs() - watch.cancelSentNs > poller.timing.roundTripNs(0.9) + poller.timing.statusLagNs();
-        if (overdue || (justArrived && !ordered)) {
+        if (watch.cancelDeferred || overdue || (justArrived && !ordered)) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
             poller.scheduler.cancel(watch);
         }
@@ -61,7 +72,9 @@ final class ChildCancels {
      * needs. One goes with such a query, but only on stuck children's share of the queries, which so bounds them.
      */
     void asked(ChildWatch watch, boolean ofStuckShare) {
-        if (watch.cancelSentNs != ChildWatch.NEVER
+        if (watch.cancelDeferred) {
+            time.after(0, () -> cancel(watch));
+        } else if (watch.cancelSentNs != ChildWatch.NEVER
                 && !watch.acknowledged
                 && !watch.venueOrder.immediate()
                 && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS
@@ -79,6 +92,7 @@ final class ChildCancels {
             repeatAfterLastEntry(watch);
         }
         watch.cancelSentNs = time.nowNs();
+        watch.cancelDeferred = false;
         poller.health.sent();
         Objects.requireNonNull(poller.session()).cancel(watch.venueOrder);
         poller.awaitUnlessAsking(watch, poller.overdueNs());

@@ -31,6 +31,8 @@ final class ChildWatch extends Inquiry {
     boolean ended;
     boolean cancelWanted;
     boolean cancelCommitted;
+    /** Its cancel leaves with its next query, or once its venue tells of it. */
+    boolean cancelDeferred;
 
     /** The size that this leader wants it reduced to, until its venue has confirmed that; else 0. */
     long reducingTo;
@@ -56,7 +58,7 @@ final class ChildWatch extends Inquiry {
     /** Its venue has not found it, and can never rule out that it is on its way. */
     boolean beyondProof;
 
-    /** Its venue did not have it long after it should have arrived. That means nothing once it is acknowledged. */
+    /** Its venue did not have it long after it should have arrived, and has not told of it since. */
     boolean absent;
 
     long proposedNs;
@@ -80,6 +82,7 @@ final class ChildWatch extends Inquiry {
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;
         heardNs = nowNs;
+        absent = child.absent();
         follow(child);
     }
 
@@ -87,6 +90,7 @@ final class ChildWatch extends Inquiry {
         filled = child.filled();
         bookedThrough = child.itemised() == filled ? filled : bookedThrough;
         acknowledged = child.state() != ChildState.PENDING;
+        absent &= !acknowledged;
         ended = child.state().ended();
     }
 
@@ -99,9 +103,10 @@ final class ChildWatch extends Inquiry {
         return cancelCommitted && !ended;
     }
 
-    /** Whether more queries are unlikely to help soon. */
-    boolean stuck(long nowNs) {
-        return waitedNs(nowNs) >= Gateway.STUCK_NS && ((beyondProof && !acknowledged) || asked >= ASKED_IN_VAIN);
+    /** Whether more queries are unlikely to help soon. The one that can show it to be absent does not wait behind the others. */
+    boolean stuck() {
+        boolean inVain = (beyondProof && !acknowledged) || asked >= ASKED_IN_VAIN;
+        return absent || (inVain && waitedNs(lastQueryNs) >= Gateway.STUCK_NS);
     }
 
     long waitedNs(long nowNs) {

@@ -69,7 +69,7 @@ public final class Gateway {
         void waitChanged(long order);
 
         /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
-        void absent(long order, String childId);
+        void absent(long order, String childId, int queries);
 
         /** The venue has said something that cannot be true, and must get no more children. */
         void untrustworthy(String venue, String childId, String how);
@@ -241,7 +241,7 @@ public final class Gateway {
     /** Whether the venue has said, long after the child left, that it does not have it, and nothing else since. */
     public boolean absent(String childId) {
         ChildWatch watch = poller.watch(childId);
-        return watch != null && watch.absent && !watch.acknowledged;
+        return watch != null && watch.absent;
     }
 
     public boolean cancelling(String childId) {
@@ -336,6 +336,9 @@ public final class Gateway {
             listener.count(RoutingEvent.INTENT_INHERITED);
         }
         poller.inherited(new ChildWatch(order, child, time.nowNs()));
+        if (child.absent()) {
+            listener.absent(order.number(), child.id(), child.queries());
+        }
     }
 
     /** Takes what a standby has gathered. Call it before any other child is known. */

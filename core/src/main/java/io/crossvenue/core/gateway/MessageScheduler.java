@@ -188,7 +188,7 @@ final class MessageScheduler {
     void ask(ChildWatch watch) {
         sweeps.remove(watch);
         if (!waitsToAsk(watch)) {
-            (watch.stuck(time.nowNs()) ? stuck : urgent).add(watch);
+            (watch.stuck() ? stuck : urgent).add(watch);
         }
         pump();
     }
@@ -328,8 +328,9 @@ final class MessageScheduler {
         return new LearnedLimit(RATE_SHARE * perSec / shards, time.nowNs());
     }
 
+    /** It starts empty, since the last leader may just have spent it. */
     private static TokenBucket stuckShare(LearnedLimit queries, Time time) {
-        return new TokenBucket(STUCK_SHARE * queries.perSec(), 1, 1, time.nowNs());
+        return new TokenBucket(STUCK_SHARE * queries.perSec(), 1, 0, time.nowNs());
     }
 
     private static int queriesPerSec(VenueTerms venue) {

@@ -123,7 +123,7 @@ final class ReplyJudge {
             long lagNs = (answer.atMicros() - answer.asOfMicros()) * 1_000;
             if (ours && watch.beyondProof && !watch.absent && watch.waitedNs(time.nowNs()) - lagNs > Gateway.STUCK_NS) {
                 watch.absent = true;
-                listener.absent(watch.order, answer.childId());
+                listener.absent(watch.order, answer.childId(), watch.asked);
             }
         }
     }

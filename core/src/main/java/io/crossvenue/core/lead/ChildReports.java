@@ -144,8 +144,11 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
-    public void absent(long number, String childId) {
-        withChild(number, childId, routing.effects::absent);
+    public void absent(long number, String childId, int queries) {
+        withChild(number, childId, (order, child) -> {
+            routing.effects.absent(order, child);
+            proposals.propose(new Command.MarkAbsent(number, childId, queries));
+        });
     }
 
     @Override

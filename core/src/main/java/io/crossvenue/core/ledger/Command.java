@@ -95,6 +95,9 @@ public sealed interface Command {
     /** Shows or stops showing an order as paused. */
     record MarkUnanswered(long order, boolean unanswered) implements Command {}
 
+    /** After so many queries, the venue still does not have the child, which may yet arrive. It frees nothing. */
+    record MarkAbsent(long order, String childId, int queries) implements Command {}
+
     /** Shows why an order's remainder is at no venue, or stops showing it. */
     record MarkHeld(long order, @Nullable Hold why) implements Command {}
 

@@ -1,5 +1,7 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 
 /** Applies the commands by which a trader, an operator or the leader steers one order. */
@@ -16,6 +18,14 @@ final class OrderEdits {
             OrderDraft draft = ledger.draft(mark.order(), atMicros);
             draft.unanswered = mark.unanswered();
             return !draft.old.isFinal() && draft.unanswered != draft.old.unanswered() && ledger.save(draft);
+        } else if (command instanceof Command.MarkAbsent mark) {
+            OrderDraft draft = ledger.draft(mark.order(), atMicros);
+            Child child = draft.child(mark.childId());
+            if (child.state() != ChildState.PENDING || child.absent()) {
+                return false;
+            }
+            draft.replace(child.absentAfter(mark.queries()));
+            return ledger.save(draft);
         } else if (command instanceof Command.MarkHeld mark) {
             OrderDraft draft = ledger.draft(mark.order(), atMicros);
             return Interventions.hold(draft, mark.why()) && ledger.save(draft);

@@ -50,6 +50,25 @@ public record Child(
                 reason);
     }
 
+    /** Whether its venue has said, long after it left, that it does not have it. Nothing else is learned of a pending child. */
+    public boolean absent() {
+        return state == ChildState.PENDING && queries > 0;
+    }
+
+    public Child absentAfter(int asked) {
+        return new Child(
+                id,
+                intent,
+                state,
+                filled,
+                itemised,
+                createdAtMicros,
+                acknowledgedAtMicros,
+                endedAtMicros,
+                asked,
+                reason);
+    }
+
     public String venue() {
         return intent.listing().venue();
     }

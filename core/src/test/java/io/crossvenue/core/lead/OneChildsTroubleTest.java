@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Availability;
@@ -21,8 +22,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stuck children and slow venues cost time, and stop nothing for good. */
 class OneChildsTroubleTest {
@@ -60,7 +61,6 @@ class OneChildsTroubleTest {
     }
 
     @Test
-    @ExpectedToFail("a new leader cancels and asks about every lost child at once")
     void lostChildrenLeaveHalfOfANewLeadersFirstMessagesToOthers() {
         TestShard shard = withFortyLostChildren();
         int answered = shard.a.queries.size();
@@ -70,6 +70,54 @@ class OneChildsTroubleTest {
         findsNothing(shard, answered, 200);
 
         assertThat(shard.a.queries.size() + shard.a.cancels.size() - before).isLessThanOrEqualTo(50);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void afterALogonTheVenueTakesNewChildrenAtOnceAndEveryLostOneIsStillCancelled(boolean newLeader) {
+        TestShard shard = withFortyLostChildren();
+        int answered = findsNothing(shard, shard.a.queries.size(), 500);
+        List<VenueOrder> lost = List.copyOf(shard.a.orders);
+        shard.a.cancels.clear();
+
+        if (newLeader) {
+            shard.newLeader();
+        } else {
+            shard.a.drop();
+            shard.a.logOn();
+        }
+
+        for (int tick = 0; tick < 400; tick++) {
+            assertThat(shard.leader.gateway("A").availability()).isEqualTo(Availability.READY);
+            answered = findsNothing(shard, answered, 1);
+        }
+        assertThat(shard.a.cancels).containsAll(lost);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aLostChildThatTurnsUpUnderANewLeaderIsCancelledAtOnce(Finality today) {
+        TestShard shard = withFortyLostChildren();
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", today, 100, 50, 0, Fees.FREE))));
+        shard.newLeader();
+        shard.a.cancels.clear();
+
+        shard.a.reports(ChildState.WORKING, 0);
+
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
+    @Test
+    void aChildThatItsVenueHasNotDeniedIsCancelledAtTheLogonHoweverOldItIs() {
+        TestShard shard = withFortyLostChildren();
+        shard.cancel(shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.GTC))));
+        shard.waitMillis(10_000);
+        shard.a.cancels.clear();
+
+        shard.newLeader();
+
+        assertThat(shard.a.orders).hasSize(41);
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
     }
 
     private static TestShard withFortyLostChildren() {

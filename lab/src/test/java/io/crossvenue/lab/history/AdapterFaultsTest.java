@@ -1,6 +1,4 @@
 package io.crossvenue.lab.history;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.crossvenue.core.venue.ListedChild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +7,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.venue.config.Fault;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class AdapterFaultsTest {

@@ -1,12 +1,12 @@
 package io.crossvenue.lab.history;
-import io.crossvenue.core.venue.StatusPage;
-import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.lab.policy.ForwardingAdapter;
 import io.crossvenue.platform.Address;
@@ -70,8 +70,10 @@ final class FaultyAdapter extends ForwardingAdapter {
                                     .toList());
                 case "statusPage" -> {
                     StatusPage page = (StatusPage) given[0];
-                    List<ListedChild> children = page.children().stream().map(listsAs).toList();
-                    listener.statusPage(new StatusPage(page.requestId(), page.atMicros(), page.asOfMicros(), children, page.nextCursor()));
+                    List<ListedChild> children =
+                            page.children().stream().map(listsAs).toList();
+                    listener.statusPage(new StatusPage(
+                            page.requestId(), page.atMicros(), page.asOfMicros(), children, page.nextCursor()));
                 }
                 case "correctionPage" -> {
                     CorrectionPage page = (CorrectionPage) given[0];

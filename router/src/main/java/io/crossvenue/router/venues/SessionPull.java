@@ -188,7 +188,7 @@ public final class SessionPull implements MassStatus.Reader {
         public void waitChanged(long order) {}
 
         @Override
-        public void absent(long order, String childId) {}
+        public void absent(long order, String childId, int queries) {}
 
         @Override
         public void untrustworthy(String venue, String childId, String how) {}

@@ -1,11 +1,11 @@
 package io.crossvenue.router.venues;
-import io.crossvenue.core.venue.ListedChild;
 
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.ReportCheck;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.venue.CorrectionPage;
+import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Host;
@@ -109,7 +109,8 @@ public final class VenueSession {
         @Override
         public void statusPage(StatusPage page) {
             if (live()) {
-                List<ListedChild> children = page.children().stream().map(this::vetted).toList();
+                List<ListedChild> children =
+                        page.children().stream().map(this::vetted).toList();
                 gateway.received(new StatusPage(
                         page.requestId(), page.atMicros(), page.asOfMicros(), children, page.nextCursor()));
             }

@@ -28,7 +28,8 @@ final class ReplyReader {
                         new Reply.Reduced(
                                 in.text(Tag.CL_ORD_ID),
                                 in.micros(Tag.TRANSACT_TIME),
-                                ReportedFigures.size(in, Tag.ORDER_QTY), ReportedFigures.filled(in));
+                                ReportedFigures.size(in, Tag.ORDER_QTY),
+                                ReportedFigures.filled(in));
                     default -> execution(in);
                 };
             case '9' ->
@@ -82,7 +83,7 @@ final class ReplyReader {
                 queryId,
                 in.micros(Tag.LAST_UPDATE_TIME),
                 reason == Reason.UNKNOWN_ORDER ? State.NOT_FOUND : state,
-ReportedFigures.filled(in),
+                ReportedFigures.filled(in),
                 trades,
                 ReasonCodes.read(in, Tag.EXEC_RESTATEMENT_REASON));
     }
