@@ -7,6 +7,8 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.router.RouterEvent;
@@ -118,8 +120,12 @@ class AdapterFaultsTest {
         adapters.get(routers.leader().id).listsAs = child -> new ListedChild(
                 child.childId(), child.symbol(), child.side(), child.open(), child.cancelledOnRequest(), filled, size);
         for (int i = 0; i < 3; i++) {
-            routers.rest("resting" + i);
+            OrderKey key = Routers.key("resting" + i);
+            Terms terms = Routers.RESTING.with(Routers.RESTING.options().withVenues(List.of("alder")));
+            routers.ask(front -> front.submit(key, terms));
         }
+        routers.await(() -> routers.liveAtVenue() == 3);
+        routers.runFor(100);
 
         routers.play(new VenueEvent.Cut(0.1));
         routers.runFor(3_000);
