@@ -32,7 +32,10 @@ public final class HandSettlement {
             Refusal.require(ids.add(fill.execId()), "fills has an execId twice");
             requirePossible(ledger, venue, draft, child, fill);
         }
-        Note done = Interventions.settleByHand(draft, settle);
+        // A total never comes down, so one that was too high would quarantine the venue again at each true answer.
+        boolean totalInDoubt =
+                child.state().ended() && !ledger.quarantine(child.venue()).isEmpty() && !command.route();
+        Note done = Interventions.settleByHand(draft, settle, totalInDoubt);
         if (!command.route() && draft.stop == null) {
             draft.stop = Stop.SETTLED;
         }

@@ -122,8 +122,8 @@ final class Interventions {
         return terms.side().cost(terms.limit() - than.limit()) > 0;
     }
 
-    /** Returns what was done, for the alerts. */
-    static Note settleByHand(OrderDraft draft, Command.Settle settle) {
+    /** Returns what was done, for the alerts. Only if {@code totalInDoubt} may the fills come to less than the venue's total. */
+    static Note settleByHand(OrderDraft draft, Command.Settle settle, boolean totalInDoubt) {
         Child child = draft.child(settle.childId());
         conflictIf(child.settled(), child.id() + " is already settled");
         ReportMerge fills = new ReportMerge(
@@ -134,7 +134,7 @@ final class Interventions {
                 .mapToLong(Fill::size)
                 .sum();
         conflictIf(
-                filled < child.filled(),
+                filled < child.filled() && !totalInDoubt,
                 child.venue() + " reported " + child.filled() + " filled; give all of those fills");
         conflictIf(!fills.contradiction().isEmpty(), "these fills would mean that the venue " + fills.contradiction());
         ChildState state = filled >= child.intent().size()

@@ -55,7 +55,7 @@ final class OrderEdits {
             return Interventions.enact(ledger.desk(), draft) && ledger.save(draft);
         } else if (command instanceof Command.Settle settle) {
             OrderDraft draft = ledger.draft(settle.order(), atMicros);
-            ledger.alert(Interventions.settleByHand(draft, settle));
+            ledger.alert(Interventions.settleByHand(draft, settle, false));
             return ledger.save(draft);
         } else if (command instanceof Command.Resume resume) {
             OrderDraft draft = ledger.draft(resume.order(), atMicros);

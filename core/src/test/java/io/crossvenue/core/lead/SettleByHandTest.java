@@ -11,6 +11,7 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeParts;
@@ -51,6 +52,39 @@ class SettleByHandTest {
         assertThat(refusal(order, new Execution("x", 5_000, 10, -20_000))).contains("is below -0.01");
         assertThat(shard.settle(order, false, new Execution("x", 5_000, 10, -10_000)))
                 .containsExactly(Optional.empty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {50, 110, 1_000_000})
+    void aTotalThatItsVenueHasContradictedGivesWayToTheTrueFills(long total) {
+        long order = shard.restOnA();
+        shard.cancel(order);
+        shard.a.reports(CANCELLED, total, fill("x", 40));
+        shard.waitMillis(200);
+        shard.a.answers(CANCELLED, 40, fill("x", 40));
+        assertThat(shard.ledger.quarantine("A")).isNotEmpty();
+
+        assertThat(settleAndWait(order, true).get(0).orElseThrow()).hasMessageContaining("give all of those fills");
+        assertThat(settleAndWait(order, false)).containsExactly(Optional.empty());
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), true));
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), false));
+        shard.waitMillis(1_000);
+        shard.a.answers(CANCELLED, 40, fill("x", 40));
+
+        assertThat(shard.order(order).isFinal()).isTrue();
+        assertThat(shard.order(order).filled()).isEqualTo(40);
+        assertThat(shard.order(order).corrections()).isEmpty();
+        assertThat(shard.ledger.quarantine("A")).isEmpty();
+        assertThat(shard.ledger.followUps().strays()).isEmpty();
+    }
+
+    @Test
+    void oneThatItHasNotContradictedStands() {
+        long order = shard.restOnA();
+        shard.cancel(order);
+        shard.a.reports(CANCELLED, 50, fill("x", 40));
+
+        assertThat(settleAndWait(order, false).get(0).orElseThrow()).hasMessageContaining("give all of those fills");
     }
 
     @Test
@@ -449,5 +483,11 @@ class SettleByHandTest {
 
     private String refusal(long order, Execution... fills) {
         return shard.settle(order, false, fills).get(0).orElseThrow().detail();
+    }
+
+    private List<Optional<Refusal>> settleAndWait(long order, boolean route) {
+        List<Optional<Refusal>> outcome = shard.settle(order, route);
+        shard.waitMillis(3_500);
+        return outcome;
     }
 }
