@@ -8,7 +8,7 @@
 
 **Cost.** While that share is used up, a child that is not yet stuck gets no blind repeat of its cancel. It is still cancelled as soon as the venue shows it live.
 
-**Still open.** In two runs of the tester's script, 6 and 7 of 160 still went to the dearer venue after the failover, and 21 in the part before it, where the one run that was read had an election.
-A new leader cancels and asks about every lost child once, ahead of new children, which takes nearly all the messages for 2 s. `lostChildrenLeaveHalfOfANewLeadersFirstMessagesToOthers` shows it, and is expected to fail.
+**What it left.** In two runs of the tester's script, 6 and 7 of 160 still went to the dearer venue after the failover, and 21 in the part before it, where the one run that was read had an election.
+That was [fixed later](bug-lost-children-take-a-new-leaders-messages.md).
 
 **Test.** `OneChildsTroubleTest.underANewLeaderTooRepeatedCancelsKeepToTheShareOfStuckChildren`.

@@ -6,6 +6,6 @@
 
 **Fix.** `ReportedFigures` turns a fill's price, size or fee, or a cumulative size, that it cannot read into an impossible size. The router then treats it as any impossible figure, in reports, answers and the list of corrections.
 
-**Left as it was.** Any other malformed field still closes the session, and so does a bad size in a "not found", a reduction or a mass status.
+**Left as it was.** Any other malformed field still closes the session. A bad size in a "not found", a reduction or a mass status was [fixed later](bug-unreadable-size-closes-a-session.md).
 
 **Test.** `DialectTest.figuresThatCannotBeReadReachTheRouterAsImpossibleOnes`.

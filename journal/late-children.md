@@ -41,7 +41,7 @@ A shorter time-out for the session would drop more, but would also end sessions 
 
 **A resting child on a venue that keeps no expiries.** It trades until the venue has carried out a cancel. If the venue does not read, or the shard has no majority or no path, none can be carried out, for as long as that lasts.
 
-- Cancelling earlier by any margin only covers outages shorter than the margin, and the order does not rest meanwhile. The margin is 100 ms.
+- Cancelling earlier by any margin only covers outages shorter than the margin, and the order does not rest meanwhile. The margin is 100 ms, and [more on a far venue](bug-far-venues-cancel-comes-late.md).
 - A minority could cancel by itself at the expiry. It would have to log on, which throws the real leader off its session, and would trust one clock. The venue's record would then hold a cancel that the log lacks, which is how lost history is noticed.
   `admin pull` does this on an operator's word. It still could not help while all routers or the venue's port are down.
 - A venue that cancels on disconnect stops such a child itself. That is the venue's setting.
