@@ -7,7 +7,30 @@ an order for 83 filled nothing, and five orders of 19 or fewer with the same lim
 
 **Fix.** It takes the largest safe child if that has 16 contracts or more, and the rest in later rounds.
 
-**What stays.** Smaller bites are not taken. Wherever a fee rounds down to nothing, the best split would be one child for each contract, which would spend the venue's messages that other orders need.
+## Bites of under 16
+
+Taking every bite, however small, was built and measured. These are `desk-peak`'s figures on seed 9101 alone, with `--set cluster.routers=1 --set market.updatesPerSec=20000 --set warmupSec=5 --set durationSec=10`.
+Two runs of nearly the same code differ by 1.5% in surplus.
+
+| Small bites are taken | Children for each parent | `fillShare` | `surplusCents` | `restingFillShare` |
+|---|--:|--:|--:|--:|
+| Never | 2.06 | 0.933 | 2.508 | 0.852 |
+| If 32 are enough, as built | 2.26 | 0.938 | 2.548 | 0.861 |
+| Always, but no resting child comes back for them | 4.24 | 0.941 | 2.564 | 0.858 |
+| Always | 7.46 | 0.942 | 2.507 | 0.849 |
+
+**Why the whole fix failed.** It sent 3.6 times the children for no more surplus, and the simulator charges nothing for the routers' work on them. Letting them go only while a venue has messages to spare changed nothing in the third row.
+Bites of one contract are the usual case. An order that bites does not rest meanwhile, and a large `gtc` order would reach the cap on its fills and be cancelled.
+
+**What stays.** An order passes a level over if it needs more than 32 children of under 16 contracts there.
 A round also sends what one bite leaves over to the next best price, and does not wait to bite again.
 
-**Tests.** `RoundedFeeTest`. Its last is expected to fail.
+## A resting order, and a quote
+
+**Found by** a model-run tester of the clients, on real processes. A `gtc` order of 5,000 never came back for 100,000 that it could take in bites of 16, and a quote of 83 said `no-liquidity`.
+
+**Cause.** A resting child's place was weighed against one bite. The list of what was passed over ended at a level whose usual fee is past the limit, although a bite's is not.
+
+**Fix.** A move weighs and claims all that the bites would take. The list goes as deep as the offer does.
+
+**Tests.** `RoundedFeeTest`, of which one is expected to fail, and `PlannerTest.norDoesOneThatTakesALevelInBites`, which compares orders of up to 120 with a search, and must meet each kind of bite.

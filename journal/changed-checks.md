@@ -230,4 +230,4 @@ Five sales of 19 or fewer with that limit then all filled, and so did the sale o
 But the manual of 0.3.0 allowed that only where one contract would break the limit. A sentence that excused it came with the looser check.
 
 The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f. At 48b7dae6 the sale of 83 filled whole, in one run.
-Bites of under 16 are a known issue, which the check does not see. `PlannerTest` compares splits only for orders of up to 14, so it meets no bite.
+Bites of under 16 are a known issue, which the check does not see. `PlannerTest` then compared splits only for orders of up to 14, and so met no bite. It now does.

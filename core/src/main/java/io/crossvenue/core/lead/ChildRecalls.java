@@ -6,6 +6,7 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.Turn;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
@@ -308,7 +309,10 @@ final class ChildRecalls {
                             && scheduler.usable(order, work, book)
                             && scheduler.counts(order, work, book),
                     null);
-            List<Offer> legs = Planner.split(choice.offers(), order.terms().side(), child.atRisk());
+            List<Offer> offers = choice.offers().stream()
+                    .map(offer -> inAllRounds(offer, order.terms(), child.atRisk()))
+                    .toList();
+            List<Offer> legs = Planner.split(offers, order.terms().side(), child.atRisk());
             if (worthMoving(order, work, child, legs)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
@@ -323,6 +327,15 @@ final class ChildRecalls {
             }
         }
         return false;
+    }
+
+    /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
+    private Offer inAllRounds(Offer offer, Terms terms, long wanted) {
+        Side taker = terms.yesSide();
+        OwnBook ours = liquidity.own(offer.book());
+        int reach =
+                ours.meets(taker, offer.childYesPrice(terms)) ? offer.childYesPrice(terms) : ours.takingReach(taker);
+        return offer.inAllRounds(terms, wanted, reach, (price, shown) -> ours.freeSize(taker, price, shown));
     }
 
     /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */

@@ -34,12 +34,19 @@ final class UnusedSize {
     List<PassedOver> levels(
             String contract, Terms terms, List<Offer> legs, SteppingAside.Choice choice, Predicate<Book> usable) {
         long limitCost = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT);
-        long wantedCost = Offer.size(legs) < terms.size() ? limitCost : dearestCost(legs, terms.side()) - 1;
+        boolean fallsShort = Offer.size(legs) < terms.size();
         List<PassedOver> levels = new ArrayList<>(0);
         for (Book book : liquidity.books(contract)) {
             if (liquidity.showsWithinLimit(book, terms)) {
                 Offer offer = Offer.on(book, choice.offers());
-                levels.addAll(onBook(book, terms, offer, offer == null ? limitCost : wantedCost, usable));
+                long costMost = limitCost;
+                if (offer != null) {
+                    // A bite keeps the limit only by its fee's rounding, so its level can seem to be past the limit.
+                    costMost = fallsShort
+                            ? Math.max(limitCost, dearestCost(List.of(offer), terms.side()))
+                            : dearestCost(legs, terms.side()) - 1;
+                }
+                levels.addAll(onBook(book, terms, offer, costMost, usable));
             }
         }
         return levels;

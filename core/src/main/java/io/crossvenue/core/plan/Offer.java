@@ -22,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * @param levels best first, in prices of the order's outcome; never empty
  */
 public record Offer(Book book, ListingRules rules, List<Level> levels) {
-    /** A fee that rounds down may admit only part of a level. Smaller bites than this would cost a child for every few contracts. */
+    /** A fee that rounds down may admit only part of a level, which is then taken in bites. Those of this size always are. */
     private static final long BITE_MIN = 16;
+
+    /** Smaller ones are taken if so many would be enough. With no bound, they would be most of the desk's children. */
+    private static final long SMALL_BITES_MAX = 32;
 
     /** How much of a displayed level is neither the desk's own nor claimed. */
     public interface FreeSize {
@@ -39,6 +42,24 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     /** The same, if the book showed this ladder. */
     public static @Nullable Offer of(
             Book book, Ladder ladder, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
+        return of(book, ladder, rules, terms, wanted, reach, free, true);
+    }
+
+    /** What one child after another could take of this offer's book. It is more than this offer if that is a bite. */
+    public Offer inAllRounds(Terms terms, long wanted, int reach, FreeSize free) {
+        Offer all = of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free, false);
+        return all != null && all.size() > size() ? all : this;
+    }
+
+    private static @Nullable Offer of(
+            Book book,
+            Ladder ladder,
+            ListingRules rules,
+            Terms terms,
+            long wanted,
+            int reach,
+            FreeSize free,
+            boolean oneChild) {
         Side side = terms.yesSide();
         WorstFill worst = new WorstFill(rules, book.listing(), terms);
         List<Level> levels = new ArrayList<>(4);
@@ -50,12 +71,13 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
                 break;
             }
             // A child is admitted whole, so its size so far counts against each further level.
-            long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted) - total;
+            long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
+                    - (oneChild ? total : 0);
             long size = Math.min(wanted - total, free.of(yesPrice, ladder.size(rank)));
-            if (room <= 0 || room < Math.min(size, BITE_MIN)) {
+            if (room <= 0 || (room < BITE_MIN && room * SMALL_BITES_MAX < size)) {
                 break;
             }
-            size = Math.min(size, room);
+            size = oneChild ? Math.min(size, room) : size;
             if (size > 0) {
                 levels.add(level(book, rules, terms.outcome(), terms.side(), yesPrice, size));
                 total += size;

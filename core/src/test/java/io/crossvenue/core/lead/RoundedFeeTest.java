@@ -7,12 +7,19 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -37,16 +44,51 @@ class RoundedFeeTest {
     }
 
     @Test
+    void smallBitesFillAnOrderWhole() {
+        long order = sellInBitesOfFour(128);
+        for (int bite = 0; bite < 32; bite++) {
+            shard.a.reports(ChildState.FILLED, 4, new Execution("x" + bite, 8_000, 4, 40_000));
+        }
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
+    }
+
+    @Test
     @ExpectedToFail(
-            value = "It would take a child for every few contracts",
+            value = "With no bound on small bites, the desk sends over three times the children",
             withExceptions = MultipleFailuresError.class)
-    void soDoesOneThatCanTakeOnlyAFewAtATime() {
-        // At 0.80 the fee is a cent each for a fill of up to 4.
-        shard.a.shows(true, 8_000, 444);
-        shard.submit(new Terms(Side.SELL, Outcome.YES, 83, 7_887, TimeInForce.IOC, 0));
+    void anOrderThatNeedsOver32SmallBitesTakesThemToo() {
+        sellInBitesOfFour(129);
 
         assertSoftly(promise ->
                 promise.assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(4L));
+    }
+
+    @Test
+    void aQuoteSaysWhatKeepsItFromTheRestOfTheLevel() {
+        shard.a.shows(true, 8_200, 444);
+
+        Quote quote = shard.leader.quote("C", new Terms(Side.SELL, Outcome.YES, 83, 8_098, TimeInForce.IOC, 0));
+
+        assertThat(quote.arrival().passedOver()).containsExactly(new PassedOver("A", 8_200, 425, PassedOver.Why.TERMS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"250, 1", "249, 0"})
+    void aRestingChildComesBackIfAllTheBitesAreWorthItsPlace(long shown, int cancels) {
+        shard.submit(TestOrders.on("A", new Terms(Side.SELL, Outcome.YES, 5_000, 8_097, TimeInForce.GTC, 0)));
+        shard.a.reports(ChildState.WORKING, 0);
+
+        shard.a.shows(true, 8_200, shown);
+        shard.waitMillis(5);
+
+        assertThat(shard.a.cancels).hasSize(cancels);
+    }
+
+    /** At 0.80 the fee is a cent each for a fill of up to 4. */
+    private long sellInBitesOfFour(long size) {
+        shard.a.shows(true, 8_000, 444);
+        return shard.submit(new Terms(Side.SELL, Outcome.YES, size, 7_887, TimeInForce.IOC, 0));
     }
 
     private void sell(long size) {

@@ -14,20 +14,25 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 
 /** The planner and the worst-fill rule against searches that try everything. */
 class PlannerTest {
@@ -55,6 +60,55 @@ class PlannerTest {
         Random random = new Random(seed);
         List<VenueTerms> venues =
                 Stream.of("A", "B", "C").map(name -> venue(name, random)).toList();
+        int middle = 100 * (20 + random.nextInt(60));
+        compareWithEverySplit(random, venues, terms(random, middle, 1 + random.nextInt(14)), middle, 3);
+    }
+
+    /** Each fee is just over a cent and rounds to whole cents, and the limit leaves about a cent for it at the best or second price. */
+    @Test
+    void norDoesOneThatTakesALevelInBites() {
+        Random random = new Random(4);
+        Set<Bite> met = EnumSet.noneOf(Bite.class);
+        for (int i = 0; i < 100; i++) {
+            List<VenueTerms> venues = Stream.of("A", "B")
+                    .map(name -> {
+                        FeeRates rates = new FeeRates(0, 0, 10_000 + (100L << random.nextInt(6)));
+                        Rounding rounding = random.nextBoolean() ? Rounding.HALF_UP : Rounding.HALF_EVEN;
+                        return new VenueTerms(
+                                name,
+                                Finality.ORDERED,
+                                100,
+                                100,
+                                0,
+                                new FeeSchedule(rates, FeeRates.FREE, 10_000, rounding));
+                    })
+                    .toList();
+            int middle = 100 * (20 + random.nextInt(60));
+            Side side = Fees.any(random, Side.values());
+            int limit = middle + (int) side.cost(100 * random.nextInt(2) - 200 + random.nextInt(2));
+            Terms terms = new Terms(
+                    side, Fees.any(random, Outcome.values()), 1 + random.nextInt(120), limit, TimeInForce.IOC, 0);
+            met.addAll(compareWithEverySplit(random, venues, terms, middle, random.nextBoolean() ? 20 : 100));
+        }
+
+        assertThat(met).containsExactly(Bite.values());
+    }
+
+    /** What comes of a level that one child could take only part of. */
+    private enum Bite {
+        LARGE,
+        SMALL,
+        TOO_MANY;
+
+        static Bite of(long room, long needed) {
+            return room >= 16 ? LARGE : needed <= 32 * room ? SMALL : TOO_MANY;
+        }
+    }
+
+    /** Draws a book for each venue, from three cents better than the middle price. Returns the bites that it met. */
+    private static Set<Bite> compareWithEverySplit(
+            Random random, List<VenueTerms> venues, Terms terms, int middle, int levelMax) {
+        Set<Bite> met = EnumSet.noneOf(Bite.class);
         List<Listing> listings = venues.stream()
                 .map(venue -> new Listing(venue.name(), "C", Fees.any(random, Outcome.values())))
                 .toList();
@@ -67,8 +121,6 @@ class PlannerTest {
                 new DeskChange.Together(List.of(
                         new DeskChange.PutVenues(venues),
                         new DeskChange.PutContracts(List.of(new Contract("C", "", listings))))))));
-        int middle = 100 * (20 + random.nextInt(60));
-        Terms terms = terms(random, middle, 1 + random.nextInt(14));
         List<Offer> offers = new ArrayList<>();
         List<List<Long>> costs = new ArrayList<>();
         for (int v = 0; v < venues.size(); v++) {
@@ -78,12 +130,21 @@ class PlannerTest {
             boolean safe = true;
             for (int step = -3; step <= 2; step++) {
                 int price = middle + (int) terms.side().cost(100L * step);
-                int size = random.nextInt(4);
+                int size = random.nextInt(levelMax + 1);
                 int own = terms.outcome().price(price, listed);
                 market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
-                // A level is taken whole, as far as the order needs it, or not at all.
-                long through = Math.min(terms.size(), costOfFirst.size() - 1 + size);
-                safe &= size == 0 || largestSafe(venue, listings.get(v), terms, price, false, 1) >= through;
+                long taken = costOfFirst.size() - 1;
+                long through = Math.min(terms.size(), taken + size);
+                long largest =
+                        safe && through > taken ? largestSafe(venue, listings.get(v), terms, price, false, 1) : through;
+                if (largest <= taken && largest < through) {
+                    safe = false;
+                } else if (largest < through) {
+                    Bite bite = Bite.of(largest - taken, through - taken);
+                    met.add(bite);
+                    safe = bite != Bite.TOO_MANY;
+                    through = largest;
+                }
                 while (safe && costOfFirst.size() <= through) {
                     costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
                             + terms.side().cost(100L * price)
@@ -112,6 +173,7 @@ class PlannerTest {
                         .sum())
                 .isEqualTo(cheapest(costs, (int) size));
         assertThat(legs.stream().map(Offer::venue)).doesNotHaveDuplicates();
+        return met;
     }
 
     private static long cheapest(List<List<Long>> costs, int size) {
