@@ -1,9 +1,9 @@
 # An order did not wait for an earlier order's second try
 
-**Found by** the audit, in campaign seeds 9300573 (at `7a802f04`) and 10002272 (at `d0269144`).
+**Found by** the audit, in campaign seeds 9300573 (at `7a802f04`), 10002272 (at `d0269144`), and 10005583, 10005631 and 10006035 (at `fd19cdd0`).
 
 **How it showed.** An `ioc` order waited while an earlier order's child was aimed at the only size within its limit. That child was lost or rejected, and the earlier order sent another.
-The waiting order ended at once with nothing. The second child failed too, and the size stayed on the book.
+The waiting order ended at once with nothing, or paid more elsewhere. The second child failed too, and the size stayed on the book.
 
 **Cause.** An order doubts only the claims that were made before its own turn. A retry had a new turn, so its claim counted as certain.
 

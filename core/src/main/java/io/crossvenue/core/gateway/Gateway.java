@@ -189,6 +189,11 @@ public final class Gateway {
         return firstArrivalMicros() + (2 * timing.usualRoundTripNs() + ARRIVAL_MARGIN_NS) / 1_000;
     }
 
+    /** The age of its session, or 0 without one. */
+    public long loggedOnForNs() {
+        return poller.health.connectedForNs();
+    }
+
     public boolean loggedOn() {
         return poller.session() != null;
     }

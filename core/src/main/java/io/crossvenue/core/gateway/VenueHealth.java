@@ -23,6 +23,7 @@ final class VenueHealth {
     private final Time time;
     private final VenueTiming timing;
     private boolean connected;
+    private long connectedNs;
     private long expectedUntilNs;
     private long awaitedUntilNs;
     private long haltedUntilNs;
@@ -67,8 +68,13 @@ final class VenueHealth {
         return !connected && time.nowNs() - awaitedUntilNs < 0;
     }
 
+    long connectedForNs() {
+        return connected ? time.nowNs() - connectedNs : 0;
+    }
+
     void connected() {
         connected = true;
+        connectedNs = time.nowNs();
         answeredId = askedId;
         answers = new AnswerWindow(time);
         unanswered = 0;

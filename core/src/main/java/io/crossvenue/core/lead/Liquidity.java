@@ -227,7 +227,7 @@ final class Liquidity {
         long tripNs = gateway(book).timing().usualRoundTripNs();
         long keptNs = OrderWork.lastRoundsNs(terms);
         long neededNs = own(book).meets(terms.yesSide(), terms.yesLimit()) ? 4 * tripNs - keptNs : tripNs - keptNs / 2;
-        return gateway(book).sendingNs(queues.shares.size()) + Math.max(0, neededNs);
+        return gateway(book).sendingNs(queues.waiting.size()) + Math.max(0, neededNs);
     }
 
     /** A turn after every one so far. */

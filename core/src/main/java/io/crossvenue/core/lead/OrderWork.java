@@ -72,7 +72,8 @@ final class OrderWork {
         if (order.unanswered()) {
             order.unsettledChildren().forEach(child -> unanswered.add(child.id()));
         }
-        stopsSendingNs = nowNs + workForNs(order.terms()) - Math.max(0, wallMicros - order.createdAtMicros()) * 1_000;
+        // If wrong clocks dated it in the future, it may be of any age, and must not begin its time again.
+        stopsSendingNs = nowNs + workForNs(order.terms()) - Math.abs(wallMicros - order.createdAtMicros()) * 1_000;
     }
 
     /** How long a new immediate order may send children. A standing order always has as long before it. */

@@ -339,7 +339,7 @@ final class SteppingAside {
         Gateway gateway = liquidity.gateway(book);
         if (neverArrived(book, child)) {
             return 0;
-        } else if (proposals.ledger().history().holds(resting) || isStuck(book, child)) {
+        } else if (proposals.ledger().history().holds(resting) || isIgnored(book, child)) {
             return -1;
         } else if (leaving.containsKey(child.id()) || gateway.cancelling(child.id())) {
             return 0;
@@ -353,7 +353,16 @@ final class SteppingAside {
     }
 
     private boolean isStuck(Book book, Own child) {
-        return liquidity.gateway(book).waitedNs(child.id()) > Gateway.STUCK_NS + slowRoundTripNs(book);
+        return liquidity.gateway(book).waitedNs(child.id()) > stuckNs(book);
+    }
+
+    /** Every child waits while a session is down, so only this session's silence says that a cancel would go unanswered. */
+    private boolean isIgnored(Book book, Own child) {
+        return isStuck(book, child) && liquidity.gateway(book).loggedOnForNs() > stuckNs(book);
+    }
+
+    private long stuckNs(Book book) {
+        return Gateway.STUCK_NS + slowRoundTripNs(book);
     }
 
     /** The book or the venue shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */

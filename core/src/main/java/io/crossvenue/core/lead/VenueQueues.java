@@ -3,10 +3,10 @@ package io.crossvenue.core.lead;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 
 /** For each venue, the orders that wait to send it a child, oldest first. Each will need one of its messages. */
 final class VenueQueues {
@@ -15,8 +15,8 @@ final class VenueQueues {
 
     private final Map<String, List<Long>> queues = new HashMap<>();
 
-    /** The shares that wait, for a venue or for a doubt. An order has one at most. */
-    final Set<WaitingShares.Share> shares = new HashSet<>();
+    /** The orders with a share that waits, for a venue or for a doubt, oldest first. */
+    final Set<Long> waiting = new TreeSet<>();
 
     void join(String venue, long order) {
         List<Long> queue = queues.computeIfAbsent(venue, name -> new ArrayList<>());

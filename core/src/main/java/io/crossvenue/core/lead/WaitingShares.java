@@ -22,16 +22,19 @@ final class WaitingShares {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Time time;
+    private boolean lookIsDue;
 
     /** One order's wait, from its first look to its last. */
     static final class Share {
+        private final long order;
         private final long sinceNs;
 
         private long doubtsSinceNs = OrderWork.NEVER;
         private boolean waits;
         private boolean doubts;
 
-        Share(long sinceNs) {
+        Share(long order, long sinceNs) {
+            this.order = order;
             this.sinceNs = sinceNs;
         }
     }
@@ -44,7 +47,7 @@ final class WaitingShares {
 
     /** How many orders have a share that waits. */
     int waiting() {
-        return liquidity.queues.shares.size();
+        return liquidity.queues.waiting.size();
     }
 
     /** Whether a share of the order began to wait less than this long ago. */
@@ -65,7 +68,7 @@ final class WaitingShares {
     /** Call it after each decision. */
     void endUnlessRenewed(OrderWork work) {
         if (work.share != null && !work.share.waits) {
-            liquidity.queues.shares.remove(work.share);
+            liquidity.queues.waiting.remove(work.share.order);
             work.share = null;
         } else if (work.share != null && !work.share.doubts) {
             work.share.doubtsSinceNs = OrderWork.NEVER;
@@ -110,15 +113,27 @@ final class WaitingShares {
     Share lookAgain(Order order, OrderWork work) {
         Share share = work.share;
         if (share == null) {
-            share = new Share(time.nowNs());
+            share = new Share(order.number(), time.nowNs());
             work.share = share;
-            liquidity.queues.shares.add(share);
+            liquidity.queues.waiting.add(share.order);
         }
         share.waits = true;
         long lookNs = LOOK_NS * (1 + waiting() / WAITING_PER_LOOK);
         long leftNs = work.waitLeftNs(order, time);
-        scheduler.later(order, work, leftNs > 0 ? Math.min(lookNs, leftNs) : lookNs);
+        if (leftNs > 0 && leftNs < lookNs) {
+            scheduler.later(order, work, leftNs);
+        }
+        if (!lookIsDue) {
+            lookIsDue = true;
+            time.after(lookNs, this::look);
+        }
         return share;
+    }
+
+    /** All look together, oldest first, so that size which has come free goes to the order that has waited longest. */
+    private void look() {
+        lookIsDue = false;
+        List.copyOf(liquidity.queues.waiting).forEach(scheduler::now);
     }
 
     private static String owner(Order order) {

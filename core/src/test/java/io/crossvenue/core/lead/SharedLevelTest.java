@@ -167,6 +167,25 @@ class SharedLevelTest {
         assertThat(pricesOf(second)).containsExactly(5_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4, 5})
+    void ofTwoOrdersThatWaitedTheOlderGetsIt(int millis) {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 200);
+        long first = shard.buy(TimeInForce.IOC);
+        long older = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(1);
+        long newer = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(millis - 1);
+
+        shard.cancel(first);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(older)).containsExactly(5_000);
+        assertThat(pricesOf(newer)).containsExactly(5_100);
+    }
+
     /** If the child was lost, the size is still there. Either way the feed tells. */
     @ParameterizedTest
     @CsvSource({"0, 5100", "100, 5000"})

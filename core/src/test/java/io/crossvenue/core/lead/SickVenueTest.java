@@ -79,6 +79,22 @@ class SickVenueTest {
         assertThat(venuesOf(order)).containsExactly(venue);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {200, 1_900})
+    void soIsItsSizeBehindAColleague(int awayMillis) {
+        shard.submit(TestOrders.on("A", TestOrders.terms(Side.SELL, 1, 4_900, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.a.drop();
+        long order = shard.submit(TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.IOC));
+        shard.waitMillis(awayMillis);
+
+        shard.a.logOn();
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 0);
+
+        assertThat(venuesOf(order)).containsExactly("A");
+    }
+
     @Test
     void aShortOrderDoesNotSpendItsTimeOnAVenueThatHasDroppedItsSession() {
         shard.a.drop();

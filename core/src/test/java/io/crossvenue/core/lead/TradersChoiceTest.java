@@ -84,6 +84,18 @@ class TradersChoiceTest {
     }
 
     @Test
+    void aNewLeaderDoesNotBeginTheTimeAgainOfAnOrderThatFastClocksDated() {
+        shard.time.skewMicros = 7_000_000;
+        long order = buyFor(1_000);
+        shard.time.skewMicros = 0;
+        shard.waitMillis(900);
+        shard.newLeader();
+        shard.waitMillis(200);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
     void aGivenTimeIsSpentWaitingForSizeEvenUnderANewLeader() {
         long order = buyFor(3_000);
         shard.waitMillis(1_000);

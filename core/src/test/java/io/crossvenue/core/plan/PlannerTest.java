@@ -85,7 +85,7 @@ class PlannerTest {
                     .toList();
             int middle = 100 * (20 + random.nextInt(60));
             Side side = Fees.any(random, Side.values());
-            int limit = middle + (int) side.cost(100 * random.nextInt(2) - 200 + random.nextInt(2));
+            int limit = middle + (int) side.cost(100L * random.nextInt(2) - 200 + random.nextInt(2));
             Terms terms = new Terms(
                     side, Fees.any(random, Outcome.values()), 1 + random.nextInt(120), limit, TimeInForce.IOC, 0);
             met.addAll(compareWithEverySplit(random, venues, terms, middle, random.nextBoolean() ? 20 : 100));
