@@ -133,7 +133,7 @@ class PlannerTest {
                 int size = random.nextInt(levelMax + 1);
                 int own = terms.outcome().price(price, listed);
                 market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
-                long taken = costOfFirst.size() - 1;
+                long taken = costOfFirst.size() - 1L;
                 long through = Math.min(terms.size(), taken + size);
                 long largest =
                         safe && through > taken ? largestSafe(venue, listings.get(v), terms, price, false, 1) : through;
