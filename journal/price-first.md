@@ -46,6 +46,28 @@ The second look costs no price and gains four points of fills, so it stays, for 
 **The wait for an earlier child gains nothing that this market shows,** since a claimant that is rejected tries again at once. It gains when that order is cancelled, has one round, or loses its child.
 We kept it, because an order must not pay more while cheaper size is in doubt. It is the first thing to question if time matters again.
 
+## Why `sick-venue` takes seconds
+It was traced in the simulator, on seed 9101 with the settings above, at `d32b1af9` with small bites added. Of 21,637 `ioc` orders, 1,134 took over a second. Each is counted where it spent most of its time.
+
+| While | Orders | Waiting to send | With a child at the venue | From its last child's end to its own |
+|---|--:|--:|--:|--:|
+| elm loses and delays replies | 28 | 14 | 0 | 14 |
+| dogwood stalls for 5 s | 278 | 112 | 160 | 6 |
+| birch's trips take up to 1.8 s | 538 | 118 | 121 | 299 |
+| cedar allows 60 messages a second | 290 | 285 | 2 | 3 |
+
+In the orders that were read one by one, the last column was a reply on its way. Then the waits were switched off in a scratch build:
+
+| | p99, ms | `fillShare` | `surplusCents` | The audit |
+|---|--:|--:|--:|---|
+| As built | 4,017 | 0.935 | 2.506 | Clean |
+| No wait for a venue while another has size | 2,103 | 0.936 | 2.450 | `price-passed-over` |
+| Nor for size that is in doubt | 2,502 | 0.928 | 2.426 | `price-passed-over` |
+
+So half of the p99 comes of sending children to the cheapest venue although it is slow, and the rest of waiting for it, which gains 2% of the surplus. No wait was found that had nothing cheaper to wait for.
+Two things make it longer than it need be, and were left. A queue for cedar is admitted by its configured limit, so many orders wait 4 s and then go elsewhere.
+And any reply ends a venue's silence, so twice in dogwood's stall over 100 waiting orders sent it their children, probably on a late reply from before.
+
 ## A lead that was not reproduced
 Once, on a crowded machine, 200 orders sent 1,150 at 1,000 displayed. 0.3.0 did that on purpose after a run of misses: a child asked for up to double its level. That is deleted, but we have not shown that it was the cause.
 Children can still exceed the displayed size if one takes over two usual round trips to arrive while its venue's feed runs on ([why](bug-e8-lost-child-hides-size.md)). The later ones miss, and no order overfills.
