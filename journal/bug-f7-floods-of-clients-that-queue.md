@@ -83,6 +83,13 @@ On 32 quiet cores, `flood-queued.yaml` and `flood.yaml` were clean in three alte
 - Two of the 17 late orders were traced. They had ended in time, but their traders had each changed router twice, and heard 12 s late. Why was not found.
 - Rejecting a FIX order for good, after a look-up, changed no verdict.
 
+## After the fix of late reports
+
+[That fix](bug-late-reports-after-a-power-cut.md) changed no verdict here, since these orders are late in entering. On 7 cores, `flood-queued.yaml` had 4,704 `late-final` and 499 `not-final`, and `flood.yaml` was clean.
+With the fix's first version they had 3,895 and 1,080, and a clean audit. Each is one run.
+
+An outage puts orders in doubt too. With TLS and everything on 7 cores, one power cut of all at the peak left 25,000 open, and some were still entering 30 s after the traffic.
+
 ## Tests
 
 The simulator puts no price on work, so `FloodModel` runs the real `Throttle` and `OrderQueue` with modelled clients, at the rates of the 5-core runs.

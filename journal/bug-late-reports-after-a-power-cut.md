@@ -33,6 +33,25 @@ They are now under 2 s, or under 5 s if every order has four children on one ven
 
 **Cost.** A leader that cannot keep up takes fewer orders, and refuses the rest: 1,085 a second for 1,215 in the model.
 
+## Reruns
+
+Everything shared 7 cores of a crowded machine, with TLS. Each run was made once. At the peak the cores are too few even before the cut, and the load itself sent up to 8 s late.
+
+| Faults | Code | Load | Promises: held, broken, untested | The load's audit |
+|---|---|---|---|---|
+| The cut of all | Before | Peak | The client did not start | 2,753 `late-final`, whose examples are 16 to 46 s after they were due |
+| | The first version | Peak | 44, 0, 2 | Clean |
+| | As kept | Peak | 44, 0, 2 | **4,532 `late-final`, 113 `not-final`** |
+| Three | As kept | 100 a second | 46, 0, 0 | Clean |
+| Ten | As kept | 100 a second | 44, 0, 2 | Clean |
+| Three, beside Ten | As kept | 100 a second | 45, **1**, 0 | **20 `late-final`** |
+| Ten, beside Three | As kept | 100 a second | 41, **3**, 2 | **101 `late-final`** |
+
+- The third run's late orders were still entering 30 s after the traffic, which is [the open fault of clients that repeat](bug-f7-floods-of-clients-that-queue.md#after-the-fix-of-late-reports).
+  Judged again with that deadline 60 s later, to tell the two apart, it had no `late-final`. So none ended late for want of its reports.
+- In the last two, two clusters shared the cores, and a router took 12 to 20 s to start. So one fault ran into the next, which broke `KEEPS_TRADING`. Ten's seven fills after an expiry and both runs' late orders were not traced to a cause.
+  Ten's third break was [a fault of the book](bug-book-counted-an-unsaved-child.md).
+
 ## The runs that found it
 
 All had TLS and the desk's peak, with routers in network namespaces and power cuts of disk images. Two earlier runs of "Three" under light load stopped for faults of the script.
