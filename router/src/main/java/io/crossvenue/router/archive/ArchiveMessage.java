@@ -13,8 +13,9 @@ sealed interface ArchiveMessage {
      * @param synced how far its orders are durable, and known to be those of its log
      * @param held how far it has orders at all
      * @param logAfter the orders after this one come from its own log
+     * @param salvageAbove its damaged store may yet give it the orders after any position above this one
      */
-    record Standing(long synced, long held, long wholeAfter, long lostThrough, long logAfter)
+    record Standing(long synced, long held, long wholeAfter, long lostThrough, long logAfter, long salvageAbove)
             implements ArchiveMessage {}
 
     /**

@@ -108,6 +108,11 @@ final class ArchivePeers {
                 .toList();
     }
 
+    /** Whether some other replica may yet find the orders after the position in its damaged store. */
+    boolean maySalvageAfter(long position) {
+        return archivePeers.stream().anyMatch(archivePeer -> archivePeer.standing.salvageAbove() < position);
+    }
+
     /** Where a gap after the position ends: at the first order that some replica's log still has. */
     long gapEndAfter(long position) {
         return archivePeers.stream()
@@ -141,7 +146,7 @@ final class ArchivePeers {
 
     /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
     private final class Fellow implements Link.Handler {
-        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0, 0);
+        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0, 0, Salvage.NOTHING);
 
         private final int router;
         private ArchiveMessage.Standing standing = UNKNOWN;

@@ -21,6 +21,7 @@ final class Copier {
     private final Host host;
     private final Loop loop;
     private final ArchivePeers archivePeers;
+    private final Salvage salvage;
     private final Runnable retry;
     private @Nullable Link asked;
     private Loop.@Nullable Timer patience;
@@ -35,17 +36,18 @@ final class Copier {
     /** The holdings here count every order through this version, stored or not. */
     private long holdingsThrough;
 
-    Copier(Host host, Loop loop, ArchivePeers archivePeers, Runnable retry) {
+    Copier(Host host, Loop loop, ArchivePeers archivePeers, Salvage salvage, Runnable retry) {
         this.host = host;
         this.loop = loop;
         this.archivePeers = archivePeers;
+        this.salvage = salvage;
         this.retry = retry;
     }
 
-    /** Asks for the next page, unless one is on its way, the last was asked for just now, or no peer is further on. */
+    /** Asks for the next page, unless one is on its way, the last was asked for just now, or no source is further on. */
     void ask(ArchiveMessage.WantOrders want) {
         long position = want.after();
-        Link source = asked == null && !backingOff ? archivePeers.sourceAfter(position, slow) : null;
+        Link source = asked == null && !backingOff ? sourceFor(want) : null;
         if (source != null) {
             asked = source;
             outdated = false;
@@ -59,6 +61,23 @@ final class Copier {
         }
     }
 
+    /** Whether the orders after the position can be had, now or once a peer has salvaged them. */
+    boolean mayGetAfter(long position) {
+        return archivePeers.sourceAfter(position, null) != null
+                || maySalvageAfter(position)
+                || archivePeers.maySalvageAfter(position);
+    }
+
+    private @Nullable Link sourceFor(ArchiveMessage.WantOrders want) {
+        Link peer = archivePeers.sourceAfter(want.after(), slow);
+        return peer == null && maySalvageAfter(want.after()) ? salvage.sourceFor(want) : peer;
+    }
+
+    /** Peers are heard first, so that a damaged store is opened only when it is needed. */
+    private boolean maySalvageAfter(long position) {
+        return salvage.failedAfter() < position && archivePeers.hearsMajority();
+    }
+
     /** Whether the link owed an answer that is still wanted. If so, it owes none any more. */
     boolean answered(Link link) {
         return stopWaitingFor(link) && !outdated;
@@ -69,6 +88,7 @@ final class Copier {
         outdated = true;
         holdingsFrom = null;
         holdingsThrough = 0;
+        salvage.startAgain();
     }
 
     /** Returns the write that stores a page, if it is of use. The caller makes it before asking again. */

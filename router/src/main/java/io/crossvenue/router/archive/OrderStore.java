@@ -261,6 +261,8 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             long end = Math.min(last, before.through());
             long[] through = {from};
             int[] bytes = {0};
+            boolean cut = false;
+            try {
             series.ordersAfter(from, (row, i) -> {
                 if (row.version(i) <= end) {
                     byte[] order = row.encoded(i);
@@ -270,8 +272,14 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 }
                 return row.version(i) < end && bytes[0] < PAGE_BYTES;
             });
+            } catch (Tables.Damaged e) {
+                if (orders.isEmpty()) {
+                    throw e;
+                }
+                cut = true; // These may be the only copy. The next page meets the damage again.
+            }
             if (position.removedThrough() <= from) { // Otherwise rows may have been discarded just before the scan.
-                long gapEnd = bytes[0] < PAGE_BYTES ? Math.min(end, before.wholeAfter()) : 0;
+                long gapEnd = !cut && bytes[0] < PAGE_BYTES ? Math.min(end, before.wholeAfter()) : 0;
                 return new ArchiveMessage.Orders(
                         from,
                         Math.max(through[0], gapEnd),

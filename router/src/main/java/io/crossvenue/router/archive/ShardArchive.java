@@ -47,6 +47,7 @@ public final class ShardArchive implements Archive {
     private final StoreWorkers workers;
     private final Retention retention;
     private final ArchivePeers archivePeers;
+    private final Salvage salvage;
     private final Copier copier;
     private final Deque<PackedOrder> backlog = new ArrayDeque<>();
     private final List<Waiter> waiters = new ArrayList<>();
@@ -96,14 +97,16 @@ public final class ShardArchive implements Archive {
         this.shard = shard;
         this.options = options;
         lossHeardNs = loop.nowNs() - AFTER_LOSS_NS;
-        workers = new StoreWorkers(
-                loop, new StoreFolder(host, folder, stores), shard, membership.replicas() > 1, options);
+        StoreFolder storeFolder = new StoreFolder(host, folder, stores);
+        workers = new StoreWorkers(loop, storeFolder, shard, membership.replicas() > 1, options);
+        FromFellows listener = new FromFellows();
+        salvage = new Salvage(storeFolder, workers, membership.self(), listener, this::announce);
         held = workers.position().through();
         durable = held;
         checked = workers.countedThrough() == 0;
-        archivePeers = new ArchivePeers(standing(), new FromFellows());
+        archivePeers = new ArchivePeers(standing(), listener);
         lossHeard = lostThrough();
-        copier = new Copier(host, loop, archivePeers, this::advance);
+        copier = new Copier(host, loop, archivePeers, salvage, this::advance);
         archivePeers.connect(loop, peers, membership, shard);
         retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
         loop.execute(() -> {
@@ -193,7 +196,7 @@ public final class ShardArchive implements Archive {
     public @Nullable Gap gap(long evictedThrough) {
         return held < Math.min(copyThrough, evictedThrough)
                 ? new Gap(
-                        archivePeers.sourceAfter(held, null) != null || loop.nowNs() - lossHeardNs < AFTER_LOSS_NS,
+                        copier.mayGetAfter(held) || loop.nowNs() - lossHeardNs < AFTER_LOSS_NS,
                         archivePeers.unheard())
                 : null;
     }
@@ -287,6 +290,9 @@ public final class ShardArchive implements Archive {
     private void advance() {
         if (writes > 0) {
             return;
+        }
+        if (held >= copyThrough) {
+            salvage.close();
         }
         if (discardDue) {
             discardDue = false;
@@ -430,7 +436,8 @@ public final class ShardArchive implements Archive {
     private ArchiveMessage.Standing standing() {
         ArchivePosition position = workers.position();
         return new ArchiveMessage.Standing(
-                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough(), copyThrough);
+                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough(), copyThrough,
+ salvage.toAnnounce(durable, held, copyThrough));
     }
 
     private final class FromFellows implements ArchivePeers.Listener {

@@ -14,6 +14,7 @@ import org.slf4j.LoggerFactory;
 final class StoreFolder {
     private static final Logger LOG = LoggerFactory.getLogger(StoreFolder.class);
     private static final String PARTIAL = ".partial";
+    private static final String DAMAGED = ".damaged";
     private static final String NEXT = ".next";
     private static final String ABANDONED = ".abandoned";
 
@@ -46,13 +47,25 @@ final class StoreFolder {
                                 + " aside, start the router and follow its status",
                         e);
             }
-            Path aside = beside(".damaged");
+            Path aside = beside(DAMAGED);
             LOG.error("{}. Moving them to {}, and copying them from a peer", e.getMessage(), aside);
             host.count(ArchiveEvent.DAMAGED_STORE_SET_ASIDE);
             host.disk().delete(aside);
             host.disk().rename(folder, aside);
             return openDurably();
         }
+    }
+
+    /** Whether a store was set aside for damage that opening it had not found. */
+    boolean hasDamaged() {
+        return host.disk().exists(beside(DAMAGED).resolve(condemned.getFileName()));
+    }
+
+    OrderStore openDamaged() {
+        if (!hasDamaged()) {
+            throw new IllegalStateException(beside(DAMAGED) + " has been removed");
+        }
+        return stores.open(beside(DAMAGED));
     }
 
     /** Makes the store that is to replace this one. From then on, a crash does not bring the old one back. */

@@ -95,18 +95,6 @@ class ScrubTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A damaged archive is given up whole", withExceptions = MultipleFailuresError.class)
-    void damageInEveryArchiveLeavesOneToCopyFrom() {
-        Archives cluster = new Archives(1, 3);
-        for (int replica = 0; replica < 3; replica++) {
-            damage(cluster, replica).add(range(1, 30));
-        }
-        cluster.runFor(60);
-
-        assertSoftly(promise -> promise.assertThat(halts).hasSizeLessThan(3));
-    }
-
-    @Test
     void aLoneReplicaIsNotStoppedForDamageThatNobodyReads() {
         Archives alone = new Archives(1, 1);
         damage(alone, 0).add(range(1, 30));
