@@ -9,6 +9,6 @@ its key, terms, status and net fills. The other parts are left out, because an e
 
 **Cost.** That replica does not vote until it has copied the archive.
 
-**What is left.** The hashes are of ledgers. A wrong order that leaves the ledger between two of them is not noticed, nor is one that a peer copies in the second before the alert.
+**What is left.** A wrong order that a peer copies in the second before the alert is not noticed. One that left the ledger between two hashes [now is](bug-wrong-order-between-two-hashes.md).
 
 **Tests.** `StateCheckTest.anOrderThatAReplicaArchivedWhileItDifferedIsNotServedAfterItsRecovery` and `OtherHistoryTest.anOrderWithTheSameNumberAndTimeAndOtherFillsIsReplaced`.

@@ -11,6 +11,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.shard.replica.Shard;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +66,48 @@ class StateCheckTest {
     }
 
     @Test
+    void aWrongOrderThatLeavesTheLedgerBetweenTwoHashesIsNoticed() {
+        Order order = routers.rest("brief");
+        Routers.Node odd = routers.follower();
+        routers.runFor(4_000 - routers.world.wallMicros() / 1_000 % 1_000);
+        routers.rest("first of its second");
+
+        for (Routers.Node node : routers.nodes) {
+            ledgerOf(node).apply(new Command.Annotate(order.number(), node == odd ? "wrong" : "right"), 0);
+        }
+        routers.cancel("brief");
+        routers.await(() ->
+                routers.nodes.stream().allMatch(node -> ledgerOf(node).orders().finishedCount() == 1));
+        long ended = ledgerOf(odd).orders().byNumber(order.number()).version();
+        routers.nodes.forEach(node -> ledgerOf(node).apply(new Command.Evict(ended), 0));
+        routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
+        // Its replay lacks the commands that went behind the log, until the log itself evicts the order.
+        routers.runFor(10_000);
+        routers.awaitReady();
+
+        Order served = routers.result(odd.send(front -> front.order(Routers.ANN, new OrderRef.ById(order.id()))));
+        assertThat(served.notes()).extracting(Note::text).contains("right").doesNotContain("wrong");
+    }
+
+    /** Their sums of finished orders begin again alike, which must not count against the replica that went on. */
+    @Test
+    void followersThatTakeUpTheSameSnapshotDoNotCondemnTheLeader() {
+        routers.trade("before", 1);
+        routers.runFor(5_000);
+
+        for (Routers.Node node : routers.nodes) {
+            if (!node.leads()) {
+                Shard shard = shardOf(node);
+                shard.restore(shard.snapshot().get());
+            }
+        }
+        routers.trade("after", 1);
+        routers.runFor(5_000);
+
+        assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isZero();
+    }
+
+    @Test
     void replicasThatStartFromDifferentSnapshotsAgree() {
         rest();
         for (int n = 0; n < 30; n++) {
@@ -106,7 +149,11 @@ class StateCheckTest {
     }
 
     private static Ledger ledgerOf(Routers.Node node) {
-        return (Ledger) field(field(((Map<?, ?>) field(node.router, "held")).get(0), "shard"), "ledger");
+        return (Ledger) field(shardOf(node), "ledger");
+    }
+
+    private static Shard shardOf(Routers.Node node) {
+        return (Shard) field(((Map<?, ?>) field(node.router, "held")).get(0), "shard");
     }
 
     private static Object field(Object owner, String name) {

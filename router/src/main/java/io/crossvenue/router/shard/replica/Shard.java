@@ -181,7 +181,7 @@ public final class Shard implements StateMachine {
         applied.ended().forEach(archive::add);
         archive.addedThrough(ledger.version());
         applied.finished().forEach(finished);
-        check.applied(applied.atMicros());
+        check.applied(applied.atMicros(), applied.ended());
         reads.resume();
     }
 

@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.ledger.OrderImage;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.peer.CurrentPlacement;
@@ -20,19 +21,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Compares this replica's ledger with the others' at the same places in the log: after the first entry of each second by
  * the log's own times, and at the log's end while it is idle. A replica that differs from a majority leaves Raft, gives up
- * its archive and recovers. The hashing is done on a worker, which is safe because orders and desks are immutable.
+ * its archive and recovers. An order can finish and leave the ledger between two such places, so what went to the archive
+ * in between is compared too. The hashing is done on a worker, which is safe because orders and desks are immutable.
  */
 final class StateCheck {
     private static final Logger LOG = LoggerFactory.getLogger(StateCheck.class);
@@ -48,17 +51,24 @@ final class StateCheck {
     private final CurrentPlacement placement;
     private final Executor worker;
     private final Set<Link> listeners = new LinkedHashSet<>();
-    private final NavigableMap<Long, Long> own = new TreeMap<>();
-    private final Map<Integer, NavigableMap<Long, Long>> others = new LinkedHashMap<>();
+    private final NavigableMap<Long, Point> own = new TreeMap<>();
+    private final Map<Integer, NavigableMap<Long, Point>> others = new LinkedHashMap<>();
     private Ledger ledger;
     private StateHash hash = new StateHash();
+    private long endedSum;
+    private long firstIndex;
     private long lastSecond;
     private long indexAtTick;
     private boolean hashing;
     private boolean warned;
 
-    /** The hash of a replica's ledger once it had applied this index. */
-    record Point(long index, long hash) {}
+    /**
+     * The hash of a replica's ledger once it had applied this index.
+     *
+     * @param endedSum a running sum of the hashes of finished orders, of which only differences mean anything
+     * @param firstIndex of its first point since its ledger was replaced. The sum has missed no order since then.
+     */
+    record Point(long index, long hash, long endedSum, long firstIndex) {}
 
     StateCheck(RouterContext context, Loop loop, Replica replica, Archive archive, Peers peers, Ledger ledger) {
         this.context = context;
@@ -80,9 +90,13 @@ final class StateCheck {
         ledger = restored;
         hash = new StateHash();
         own.clear();
+        endedSum = 0;
     }
 
-    void applied(long atMicros) {
+    void applied(long atMicros, List<PackedOrder> ended) {
+        for (PackedOrder order : ended) {
+            endedSum += StateHash.ofBytes(order.bytes(), 0, order.bytes().length);
+        }
         if (atMicros / SECOND_MICROS != lastSecond) {
             lastSecond = atMicros / SECOND_MICROS;
             measure(replica.status().appliedIndex());
@@ -112,8 +126,11 @@ final class StateCheck {
         OrderImage orders = ledger.orders().image();
         Desk desk = ledger.desk();
         LedgerState rest = ledger.smallParts();
+        long ended = endedSum;
+        firstIndex = own.isEmpty() ? index : firstIndex;
+        long first = firstIndex;
         worker.execute(() -> {
-            Point point = new Point(index, running.update(orders, desk, rest));
+            Point point = new Point(index, running.update(orders, desk, rest), ended, first);
             loop.execute(() -> {
                 hashing = false;
                 if (running.equals(hash)) {
@@ -125,33 +142,51 @@ final class StateCheck {
         });
     }
 
-    private static void keep(NavigableMap<Long, Long> points, Point point) {
-        points.put(point.index, point.hash);
+    private static void keep(NavigableMap<Long, Point> points, Point point) {
+        points.put(point.index, point);
         if (points.size() > POINTS_KEPT) {
             points.pollFirstEntry();
         }
     }
 
     private void judge(long index) {
-        Long mine = own.get(index);
+        Point mine = own.get(index);
         if (mine == null) {
             return;
         }
-        Map<Long, Long> dissent = others.values().stream()
-                .map(points -> points.get(index))
-                .filter(Objects::nonNull)
-                .filter(theirs -> !theirs.equals(mine))
-                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
-        if (dissent.values().stream().anyMatch(alike -> alike > replicas() / 2)) {
+        Map<Long, Long> inLedger = dissent(index, (points, theirs) -> theirs.hash - mine.hash);
+        Map<Long, Long> inArchive = dissent(index, (points, theirs) -> endedDifference(points, theirs, mine));
+        if (Stream.concat(inLedger.values().stream(), inArchive.values().stream())
+                .anyMatch(alike -> alike > replicas() / 2)) {
             LOG.error("ALERT on shard {}: this replica's state differs from a majority's at index {}", shard, index);
             context.host().count(RouterEvent.STATE_DIFFERED);
             restored(ledger); // Nothing that was measured so far may start a second recovery.
             archive.distrust();
             replica.rebuild("its state differs from that of a majority");
-        } else if (!dissent.isEmpty() && !warned) {
+        } else if (!(inLedger.isEmpty() && inArchive.isEmpty()) && !warned) {
             warned = true;
             LOG.warn("Shard {}: another replica's state differs from this one's at index {}", shard, index);
         }
+    }
+
+    /** How many of the others differ from this replica by each amount. */
+    private Map<Long, Long> dissent(long index, BiFunction<NavigableMap<Long, Point>, Point, Long> difference) {
+        return others.values().stream()
+                .filter(points -> points.containsKey(index))
+                .map(points -> difference.apply(points, points.get(index)))
+                .filter(amount -> amount != 0)
+                .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+    }
+
+    /** Between the earliest place that both have measured and this one. */
+    private long endedDifference(NavigableMap<Long, Point> points, Point theirs, Point mine) {
+        for (Point theirFirst : points.headMap(theirs.index).values()) {
+            Point myFirst = own.get(theirFirst.index);
+            if (myFirst != null) {
+                return (theirs.endedSum - theirFirst.endedSum) - (mine.endedSum - myFirst.endedSum);
+            }
+        }
+        return 0;
     }
 
     /** Another replica, which hears this one's points. */
@@ -163,7 +198,7 @@ final class StateCheck {
         @Override
         protected void linked(Link link) {
             listeners.add(link);
-            own.forEach((index, value) -> link.send(Codec.encode(new Point(index, value))));
+            own.values().forEach(point -> link.send(Codec.encode(point)));
         }
 
         @Override
@@ -186,8 +221,9 @@ final class StateCheck {
 
         @Override
         protected void received(Link link, Point point) {
-            NavigableMap<Long, Long> points = others.computeIfAbsent(link.router(), router -> new TreeMap<>());
+            NavigableMap<Long, Point> points = others.computeIfAbsent(link.router(), router -> new TreeMap<>());
             points.tailMap(point.index).clear(); // It has gone back, so what it said of later places is void.
+            points.headMap(point.firstIndex).clear();
             keep(points, point);
             judge(point.index);
         }

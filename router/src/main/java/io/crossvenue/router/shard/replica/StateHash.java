@@ -47,7 +47,7 @@ final class StateHash {
     }
 
     /** Two checksums make 64 bits, which are 0 for no bytes. This guards against faults, not against forgery. */
-    private static long ofBytes(byte[] bytes, int start, int length) {
+    static long ofBytes(byte[] bytes, int start, int length) {
         CRC32C high = new CRC32C();
         CRC32 low = new CRC32();
         high.update(bytes, start, length);
