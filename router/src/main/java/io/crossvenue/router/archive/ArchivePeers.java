@@ -146,7 +146,8 @@ final class ArchivePeers {
 
     /** Our link to another archive. Its word lasts only as long as the link: it may come back with an empty disk. */
     private final class Fellow implements Link.Handler {
-        private static final ArchiveMessage.Standing UNKNOWN = new ArchiveMessage.Standing(0, 0, 0, 0, 0, Salvage.NOTHING);
+        private static final ArchiveMessage.Standing UNKNOWN =
+                new ArchiveMessage.Standing(0, 0, 0, 0, 0, Salvage.NOTHING);
 
         private final int router;
         private ArchiveMessage.Standing standing = UNKNOWN;

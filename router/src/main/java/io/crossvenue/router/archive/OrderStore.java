@@ -263,15 +263,15 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             int[] bytes = {0};
             boolean cut = false;
             try {
-            series.ordersAfter(from, (row, i) -> {
-                if (row.version(i) <= end) {
-                    byte[] order = row.encoded(i);
-                    orders.add(new ArchiveMessage.Aged(before.clockMillis() - row.stampMillis(), order));
-                    bytes[0] += order.length;
-                    through[0] = row.version(i);
-                }
-                return row.version(i) < end && bytes[0] < PAGE_BYTES;
-            });
+                series.ordersAfter(from, (row, i) -> {
+                    if (row.version(i) <= end) {
+                        byte[] order = row.encoded(i);
+                        orders.add(new ArchiveMessage.Aged(before.clockMillis() - row.stampMillis(), order));
+                        bytes[0] += order.length;
+                        through[0] = row.version(i);
+                    }
+                    return row.version(i) < end && bytes[0] < PAGE_BYTES;
+                });
             } catch (Tables.Damaged e) {
                 if (orders.isEmpty()) {
                     throw e;

@@ -196,8 +196,7 @@ public final class ShardArchive implements Archive {
     public @Nullable Gap gap(long evictedThrough) {
         return held < Math.min(copyThrough, evictedThrough)
                 ? new Gap(
-                        copier.mayGetAfter(held) || loop.nowNs() - lossHeardNs < AFTER_LOSS_NS,
-                        archivePeers.unheard())
+                        copier.mayGetAfter(held) || loop.nowNs() - lossHeardNs < AFTER_LOSS_NS, archivePeers.unheard())
                 : null;
     }
 
@@ -436,8 +435,12 @@ public final class ShardArchive implements Archive {
     private ArchiveMessage.Standing standing() {
         ArchivePosition position = workers.position();
         return new ArchiveMessage.Standing(
-                synced(), Math.min(held, durable), position.wholeAfter(), position.lostThrough(), copyThrough,
- salvage.toAnnounce(durable, held, copyThrough));
+                synced(),
+                Math.min(held, durable),
+                position.wholeAfter(),
+                position.lostThrough(),
+                copyThrough,
+                salvage.toAnnounce(durable, held, copyThrough));
     }
 
     private final class FromFellows implements ArchivePeers.Listener {

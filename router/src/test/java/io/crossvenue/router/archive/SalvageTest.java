@@ -75,7 +75,8 @@ class SalvageTest {
         runAndRestartWhatHalts(() -> {});
 
         assertThat(cluster.nodes.get(0).<List<Order>>read(orders -> orders.after(0, 100)))
-                .isEqualTo(Stream.concat(range(1, 10).stream(), range(21, ORDERS).stream()).toList());
+                .isEqualTo(Stream.concat(range(1, 10).stream(), range(21, ORDERS).stream())
+                        .toList());
     }
 
     @Test
@@ -85,7 +86,8 @@ class SalvageTest {
 
         runAndRestartWhatHalts(() -> {});
 
-        assertThat(cluster.nodes).allMatch(node -> node.archive.gap(version(evicted)).isLoss());
+        assertThat(cluster.nodes)
+                .allMatch(node -> node.archive.gap(version(evicted)).isLoss());
         assertThat(cluster.nodes).allMatch(node -> node.archive.storedThrough() < version(25));
     }
 

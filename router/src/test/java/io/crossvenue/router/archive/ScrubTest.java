@@ -4,7 +4,6 @@ import static io.crossvenue.router.archive.Finished.packed;
 import static io.crossvenue.router.archive.Finished.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Tables;
@@ -21,8 +20,6 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Damage in the middle of an archive's files, where opening does not look. */
 class ScrubTest {

@@ -3,6 +3,7 @@ package io.crossvenue.router.archive;
 import static io.crossvenue.router.archive.Finished.range;
 import static io.crossvenue.router.archive.Finished.version;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
 import java.time.Duration;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Every archive ends at order 5. The replicas' snapshots have evicted the first 10, 15 and 20, and their logs have the rest. */
 class UnequalGapsTest {
@@ -47,6 +50,28 @@ class UnequalGapsTest {
         }
 
         assertThat(newest.archive.storedThrough()).isEqualTo(version(30));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It has the only copy of those orders, and archives take no order below their end",
+            withExceptions = MultipleFailuresError.class)
+    void aReplicaThatLoadsItsLogAfterTheLossKeepsTheSameOrdersAsTheOthers() {
+        cluster.nodes.forEach(node -> node.add(range(1, 5)));
+        cluster.runFor(1);
+        cluster.nodes.forEach(Archives.Node::restart);
+        cluster.nodes.subList(1, 3).forEach(node -> node.replayed(15, range(16, 30)));
+        cluster.nodes.get(1).run(Archive::acceptLoss);
+        cluster.runFor(5);
+
+        cluster.nodes.get(0).replayed(10, range(11, 30));
+        cluster.runFor(5);
+
+        List<List<Order>> kept = cluster.nodes.stream()
+                .map(node -> node.<List<Order>>read(orders -> orders.after(0, 100)))
+                .toList();
+        assertThat(kept).allMatch(range(1, 30)::containsAll).allMatch(orders -> orders.containsAll(range(16, 30)));
+        assertSoftly(promise -> promise.assertThat(kept).containsOnly(kept.get(0)));
     }
 
     private void restore(int firstLogEndsAt) {
