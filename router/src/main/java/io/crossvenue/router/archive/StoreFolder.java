@@ -62,9 +62,6 @@ final class StoreFolder {
     }
 
     OrderStore openDamaged() {
-        if (!hasDamaged()) {
-            throw new IllegalStateException(beside(DAMAGED) + " has been removed");
-        }
         return stores.open(beside(DAMAGED));
     }
 

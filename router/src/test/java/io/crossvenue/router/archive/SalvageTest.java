@@ -9,6 +9,7 @@ import io.crossvenue.platform.Tables;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
@@ -46,10 +47,11 @@ class SalvageTest {
         cluster.runFor(800);
         fill(11, ORDERS);
         damage(15, 20, 25);
+        evicted = 28;
 
         runAndRestartWhatHalts(() -> {});
 
-        cluster.nodes.forEach(node -> node.assertHas(11, ORDERS));
+        cluster.nodes.forEach(node -> node.assertHas(11, evicted));
     }
 
     @Test
@@ -89,6 +91,73 @@ class SalvageTest {
         assertThat(cluster.nodes)
                 .allMatch(node -> node.archive.gap(version(evicted)).isLoss());
         assertThat(cluster.nodes).allMatch(node -> node.archive.storedThrough() < version(25));
+    }
+
+    @Test
+    void whatFailedForOneLedgerIsTriedForTheNext() {
+        fillAndDamage(5, 15, 25);
+        evicted = ORDERS + 1;
+        runAndRestartWhatHalts(() -> {});
+
+        cluster.nodes.forEach(node -> node.run(archive -> {
+            archive.restored(version(ORDERS + 1));
+            archive.restored(version(ORDERS));
+        }));
+        cluster.runFor(10);
+
+        cluster.nodes.forEach(node -> node.assertHas(1, ORDERS));
+    }
+
+    @Test
+    void nothingIsSalvagedOnTopOfAnotherHistorysOrders() {
+        fillAndDamage(5, 15, 25);
+        evicted = 0;
+        runAndRestartWhatHalts(() -> {});
+        Order foreign = Finished.corrected(Finished.nth(1), version(1) + 1);
+        cluster.nodes.forEach(node -> node.replayed(0, List.of(Finished.nth(1), foreign)));
+
+        cluster.nodes.forEach(node -> node.restored(ORDERS));
+        cluster.runFor(10);
+
+        assertThat(cluster.nodes).allMatch(node -> node.archive.storedThrough() < version(2));
+    }
+
+    @Test
+    void aDamagedArchiveIsLeftShutWhileAPeerHasItsOrders() {
+        fillAndDamage(15);
+        cluster.nodes.subList(1, 3).forEach(node -> node.replayed(ORDERS, List.of()));
+        Archives.Node sick = cluster.nodes.get(0);
+        List<Boolean> openedDamaged = new ArrayList<>();
+        sick.wrap = tables -> {
+            openedDamaged.add(tables.get(Tables.Table.FILTERED, BAD_ROW) != null);
+            return tables;
+        };
+
+        runAndRestartWhatHalts(() -> {});
+
+        assertThat(openedDamaged).containsExactly(false);
+        sick.assertHas(1, ORDERS);
+    }
+
+    @Test
+    void noLossIsAcceptedWhileTheOnlyDamagedArchiveHasMoreToGive() {
+        fillAndDamage(25);
+        cluster.runFor(30);
+        for (Archives.Node emptied : cluster.nodes.subList(1, 3)) {
+            emptied.restartEmpty();
+            emptied.restored(ORDERS);
+        }
+        evicted = 0;
+        runAndRestartWhatHalts(() -> {});
+
+        cluster.nodes.get(0).run(archive -> {
+            archive.restored(version(ORDERS));
+            archive.acceptLoss();
+        });
+        cluster.runFor(10);
+
+        assertThat(cluster.count(ArchiveEvent.LOSS_ACCEPTED)).isZero();
+        cluster.nodes.forEach(node -> node.assertHas(1, 24));
     }
 
     private void fillAndDamage(int... orders) {
