@@ -2,12 +2,12 @@ package io.crossvenue.core.market;
 
 /**
  * An order's place among those that want the same size. It waits for the outcome of other orders' earlier claims, and
- * of an older order's further tries. It waits for no other, so a stream of new orders cannot keep it waiting.
+ * of their further tries. It waits for no other, so a stream of new orders cannot keep it waiting.
  *
  * @param retry it is a child's, sent after one that failed. A child waits for nobody, so no two orders wait for each other.
  */
 public record Turn(long order, long number, boolean retry) {
     boolean follows(Turn other) {
-        return order != other.order && (number > other.number || (other.retry && order > other.order));
+        return order != other.order && (number > other.number || other.retry);
     }
 }

@@ -167,6 +167,24 @@ class SharedLevelTest {
         assertThat(pricesOf(second)).containsExactly(5_000);
     }
 
+    @Test
+    void anOrderWhoseChildMissedWaitsForALaterOrdersSecondTry() {
+        shard.b.asks(5_000, 100);
+        shard.a.asks(5_100, 100);
+        long older = shard.buy(TimeInForce.IOC);
+        Terms terms = terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
+        long later = shard.submit(on("A", terms));
+        shard.b.reports(ChildState.CANCELLED, 0);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+
+        shard.cancel(later);
+        shard.a.reports(ChildState.REJECTED, 0);
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(older)).containsExactly(5_000, 5_100);
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {3, 4, 5})
     void ofTwoOrdersThatWaitedTheOlderGetsIt(int millis) {

@@ -43,8 +43,7 @@ final class PlainClaims {
                     && (caughtUpMicros >= claim.doubtedFromMicros
                             || (claim.turn != null
                                     && claim.turn.order() != asker.order()
-                                    && (claim.turn.number() < asker.number()
-                                            || (claim.turn.retry() && claim.turn.order() < asker.order()))));
+                                    && (claim.turn.number() < asker.number() || claim.turn.retry())));
             if (claim.taker == taker && covers && !doubted && (displayed -= claim.size) <= 0) {
                 return 0;
             }
