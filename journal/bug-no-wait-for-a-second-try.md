@@ -7,10 +7,11 @@ The waiting order ended at once with nothing, or paid more elsewhere. The second
 
 **Cause.** An order doubts only the claims that were made before its own turn. A retry had a new turn, so its claim counted as certain.
 
-**Fix.** A child is a retry if its order's last child on that venue failed or is unanswered. Every other order doubts a retry's claim, within the same 2 s.
+**Fix.** A child is a retry if its order's last child on that venue failed, or has gone unanswered for two round trips. Every other order doubts a retry's claim, within the same 2 s.
 At first only newer orders did. Seed 10100001 of `desk-peak` then showed an order whose own child had missed, and that waited for a later order's first try and not for its second.
 
 **What failed.** Doubting every child of an older order. Each order of a crowd would then wait for the one before it, a round trip apiece, and two of `SharedLevelTest`'s cases showed that.
+Counting a child as a retry while the last was simply on its way did much the same: `hot-contract`'s p99 was 325 to 1,217 ms, against 183 and 262 on the same two seeds now.
 
 **Cost.** One more round trip of waiting for each retry.
 

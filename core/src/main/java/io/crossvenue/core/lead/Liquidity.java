@@ -235,7 +235,7 @@ final class Liquidity {
         return new Turn(order.number(), ++turns, false);
     }
 
-    /** The same for the order's next child on the book. It is a retry if the last one there failed, or is unanswered. */
+    /** The same for the order's next child on the book. It is a retry if the last one there failed, or is overdue. */
     Turn turnOfChild(Order order, Book book) {
         List<Child> children = order.children();
         int last = children.size() - 1;
@@ -244,7 +244,10 @@ final class Liquidity {
         }
         boolean retry = last >= 0
                 && switch (children.get(last).state()) {
-                    case PENDING, REJECTED, LOST, ABANDONED -> true;
+                    case REJECTED, LOST, ABANDONED -> true;
+                    case PENDING ->
+                        gateway(book).waitedNs(children.get(last).id())
+                                > 2 * gateway(book).timing().usualRoundTripNs();
                     case WORKING, FILLED, CANCELLED -> false;
                 };
         return new Turn(order.number(), ++turns, retry);
