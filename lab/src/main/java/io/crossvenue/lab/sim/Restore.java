@@ -115,12 +115,15 @@ final class Restore {
     /** A router that gets back its disk from before the restore must rejoin, and know no more than the others. */
     private void putBack(SimRouter router, Storage.Image abandoned, Order forgotten, Violations violations) {
         world.count(RareFaults.Upheaval.OLD_DISK_AFTER_A_RESTORE);
+        // Spares that the restore left empty may learn the identity from this router, which makes them no members.
+        List<SimRouter> members =
+                cluster.routers.stream().filter(SimRouter::hasIdentity).toList();
         Runnable restart = router.powerOff();
         router.tamper(disk -> disk.restore(abandoned));
         restart.run();
         world.runFor(WATCH);
         Refusal denial = denialOf(forgotten, router, violations);
-        boolean unknown = isUnknownToTheOthers(router);
+        boolean unknown = isUnknownTo(members, router);
         cluster.routers.stream()
                 .filter(each -> each != router || !unknown)
                 .forEach(each -> each.placedStores()
@@ -139,9 +142,9 @@ final class Restore {
     }
 
     /** It was added after the backups, and no member's file lists it, so it cannot hear that it has no place. */
-    private boolean isUnknownToTheOthers(SimRouter router) {
+    private boolean isUnknownTo(List<SimRouter> members, SimRouter router) {
         int id = cluster.routers.indexOf(router);
-        return cluster.routers.stream().noneMatch(other -> other != router && other.knows(id));
+        return members.stream().noneMatch(other -> other != router && other.knows(id));
     }
 
     /** Null unless the router refuses to show the order. */

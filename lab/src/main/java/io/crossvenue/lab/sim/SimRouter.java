@@ -90,13 +90,16 @@ final class SimRouter {
         return now != null && now.front.reopening();
     }
 
-    /** Whether its file or its placement has that router. With no identity yet, it links with nobody and so knows none. */
+    /** Without one, it has never been admitted, or has lost its disk. */
+    boolean hasIdentity() {
+        return machine.disk().files().contains(DATA.resolve("identity"));
+    }
+
+    /** Whether its file or its placement has that router. */
     boolean knows(int router) {
         Incarnation now = running();
-        return machine.disk().files().contains(DATA.resolve("identity"))
-                && (router < settings.membership().routers().size()
-                        || (now != null
-                                && router < now.router.placement().routers().size()));
+        return router < settings.membership().routers().size()
+                || (now != null && router < now.router.placement().routers().size());
     }
 
     /** Whether it has lost data that it has not yet recovered, or an empty machine may have its place. */
