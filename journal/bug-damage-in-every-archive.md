@@ -16,3 +16,5 @@ The folder counts only if it has the last order that the ledger has evicted, sin
 Damage on a majority stays outside the promises.
 
 **Test.** `SalvageTest`. It replaces a test in `ScrubTest` which held only that some router does not stop.
+
+On real processes, one bit was flipped in each of three archives. Before the fix the shard asked for `--accept-loss`. After it, each router stopped once, all were ready after 70 s, and each had all 21,120 orders. That is one run of each.
