@@ -12,6 +12,7 @@ import io.crossvenue.labcli.TestCluster;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -22,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @InBrowser
 class MovedTargetTest extends ConsoleFixture {
     @RegisterExtension
-    static final TestCluster CLUSTER = new TestCluster("traders=17");
+    static final TestCluster CLUSTER = new TestCluster("traders=18", "venues.cedar.finality=none");
 
     MovedTargetTest() {
         super(CLUSTER);
@@ -75,6 +76,20 @@ class MovedTargetTest extends ConsoleFixture {
         browser.run("delete performance.now");
         browser.click("[aria-label='Resume trader T3']");
         browser.sees("dialog", "Resume trading for trader T3?");
+    }
+
+    @Test
+    void aChildThatAnotherOperatorSettlesDoesNotHandItsClickToTheNext() {
+        CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 1));
+        openOperations(0, CLUSTER.info().operatorKey());
+        List<String> children = Stream.of("C18", "C19").map(this::loseAChildOn).toList();
+        CLUSTER.control("cedar", "PUT", "/faults", Map.of("lostOrder", 0));
+        String first = "[aria-label='Settle " + children.get(0) + "']";
+        aimAt(first);
+        settle(children.get(0));
+        browser.seesNo(first);
+        assertClickDoesNothing();
+        settle(children.get(1));
     }
 
     @Test
@@ -298,6 +313,21 @@ class MovedTargetTest extends ConsoleFixture {
         assertPicksNothing(ARROW_DOWN);
 
         assertThat(savedOrders(trader).findValuesAsText("status")).containsOnlyOnce("cancelled");
+    }
+
+    /** Returns the child's id, once the page offers to settle it. */
+    private String loseAChildOn(String contract) {
+        CLUSTER.setBook("cedar", contract, "", "0.40 100");
+        String key = CLUSTER.key(17);
+        String order = rest(key, contract);
+        browser.sees("#unknown tr:has(button):last-child", contract);
+        return CLUSTER.call(0, "GET", "/v1/orders/" + order, key, null)
+                .at("/children/0/id")
+                .asText();
+    }
+
+    private void settle(String childId) {
+        operate("POST", "/v1/admin/children/" + childId + "/settlement", Map.of("fills", List.of(), "note", "lost"));
     }
 
     private static String row(String orderId) {
