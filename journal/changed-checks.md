@@ -231,3 +231,50 @@ But the manual of 0.3.0 allowed that only where one contract would break the lim
 
 The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f. At 48b7dae6 the sale of 83 filled whole, in one run.
 Bites of under 16 are a known issue, which the check does not see. `PlannerTest` then compared splits only for orders of up to 14, and so met no bite. It now does.
+
+## The eighth review
+A model-run reviewer who wrote none of the changes compared every test, draw and audit rule that changed between 90357bdf and 892dd54b with what it replaced. No scenario changed.
+Three had become weaker. The reviewer mended none, and the verdicts describe 892dd54b.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `price-passed-over` | A lost child counts as filled if its venue's status lags past the order's time. | Right for seed 9300686, but weaker than it needs: see below. The move to `PriceExcuses` changed nothing. |
+| `OWN_SIZE` | A child that its venue was asked about and never read excuses one excess. | Weaker: see below. |
+| `RequestOrderTest`, a replayed cancel | It names an accepted ClOrdID, for a refused one. | Weaker: see below. |
+| The rest of `RefusedNameTest`, `ReusedNameTest` and `RequestOrderTest` | A refused ClOrdID serves only its own session, until its refusal is read. | Different by design, at a [cost](bug-refused-name-outlives-its-refusal.md), and as exact. Each refusal must be reason 0, never "unknown order". The six that were expected to fail keep their steps and assertions. |
+| `CANCEL_HOLDS`, `KILL_SWITCH`, `AMENDMENT_HOLDS` | An order that is paused with the reason `expiry` counts as stopped. | Right. Its `expireAt` must have come, and a new child after a cancel still fails. |
+| `Restore.putBack` | Only a router that had an identity counts as knowing the one that returns. `SimRouter.knows` is unchanged. | Right, and as exact: that router must be ready if it is known, and must not be otherwise. As before, spares that learn the identity from it are not asked whether they are ready. |
+| `CancelLogTest` | An order that 0.1.0 was moving now ends. | Different by design: two tests wanted opposite ends for the same steps. The new one also checks the status and the reason. |
+| `ScrubTest`, now `SalvageTest` | All three replicas may stop, where an expected failure wanted one to go on. | Different by design, and stricter about the orders. It counts the archives that are set aside, and not the stops, so a needless one would pass. |
+| `PlannerTest`, `RoundedFeeTest`, `ClaimsTest` | The referees have the new rules for bites and retries. | Different by design, and as exact. Over 32 small bites are still expected to fail. |
+| `DialectTest`, an unreadable "not found" | The reply is passed on, where the session closed. | As strict: `RepliesTest` requires that it proves nothing. |
+| `LineageTest`, and `MoveTest`'s cases that are now `TwoHistoriesTest` | No version is forgotten any more. | As strict, or stricter, with the same numbers. |
+| `OneChildsTroubleTest`, `DeskForkTest`, `StateCheckTest`, `TombstoneTest`, `MovedTargetTest`, the fake fronts and adapters | A mark removed, new signatures, or the set-up moved. | As strict. |
+
+### A lost child on an `ordered` venue
+The excuse takes the longest status lag that the venue's record ever gave. But an `ordered` venue's answers never lag, though its record has the setting, and the campaign draws one for any venue.
+There a router can settle a lost child in a round trip, so one that failed to route its size again would pass. The excused case in `PriceCheckTest` is itself such a venue.
+The excuse should need a venue that is not `ordered`, and the lag in force when the child arrived. Seed 9300686 has both.
+
+### An unsent child that excuses any level
+The excuse takes its contract and side from the order's other children, so with none it fits them all. It has no bound on price, and none on size but the level's.
+The reviewer gave the clean record's query an id of no known order, moved the book to another contract, and showed all 30 of a level as the desk's. The promise held.
+The alarm that led to the change was [never shown to be false](bug-two-false-alarms-of-the-outside-check.md). The excuse should go, or be bound by the order's contract, side, limit and size in the client's record.
+
+### A right cancel that is refused in a replay
+The old test's cancel used a refusal that had been read, so it had to change. But no test took over the case of a cancel that crosses the refusal, and the manual's "however old" gained an exception.
+
+1. A replacement is refused. The engine cancels by its ClOrdID, and only then answers the TestRequest.
+2. The cancel is never saved, and the engine logs on again. The checkpoint has passed the replacement, so only the cancel is asked for.
+3. The replayed cancel gets reason 0, and the order goes on working.
+
+A cancel that gets reason 4, and is sent again as that asks, ends the same way. Both were shown once with the tests' fake cluster, and not on real processes. Both end the order at 90357bdf, or with an accepted ClOrdID.
+The bug's page lists this as a cost, but it breaks the promise that a replayed cancel takes effect. It needs a fix, or a known issue and a test that is expected to fail.
+
+### Seed 10010724: the record of faults is wrong
+This is from the seed's records and log, and the code. An erased old machine took router 2's number while its replacement had crashed, and left at 9.2 s. Shards 0 and 1 each had another replica that had lost power, so neither could go on without router 2.
+The replacement took its number back after the 10 s that 0.3.0's manual already gives, and the late orders that the report names ended by 19.5 s. `FaultRecord` counted it as a voter all that time.
+
+A correction should change only who counts as a voter, and only once an erased machine with that number has been admitted. It should end when the router takes its number back,
+and at the latest 10 s after the last of these: the other machine's end, the router's own start or resumption, and its regaining a link to a running peer.
+It must not last until the router is ready, which would excuse one that never takes its number back. With a wait of 20 s in `SeatContest`, the seed must still fail.
