@@ -6,8 +6,7 @@
 It now counts as stopped, if the order has an `expireAt` and that time had come.
 
 **`OWN_SIZE`** allowed only children that a venue had read. A leader can die between saving a child and sending it. Its successor cannot tell that from a child that has just arrived, and a book counts it if its level can hold it, as the API's page says.
-The check now knows such a child by a query of an id that the venue never read. It explains an excess only at that venue, within 5 s of its queries, and on the contract and side of its order's other children.
-No record has its price or size, so it may explain any one of each, and no second.
-The mended check then caught [a real fault](bug-book-counted-an-unsaved-child.md) that looks alike, so the first alarm may have been true.
+For a while the check excused one excess for each id that a venue was asked about and never read. A reviewer [showed that to be too wide](changed-checks.md#an-unsent-child-that-excuses-any-level), and it was taken out again.
+Meanwhile the check caught [a real fault](bug-book-counted-an-unsaved-child.md) that looks alike, so the first alarm may have been true.
 
-**Tests.** The clean record has both cases, and the old checks fail it. Thirteen more spoiled records show that each condition is needed.
+**Tests.** The clean record has the first case, and the old check fails it. Four more spoiled records show that each condition is needed.

@@ -72,7 +72,7 @@ public enum Promise {
     STREAM_COMPLETE,
     /** Small updates add up to the whole order, with each trade once on a connection, until a correction follows the order's end. */
     SMALL_UPDATES,
-    /** A level's {@code own} is no more than the desk had there or may have sent, and not 0 where it has long rested. Books near an outage are not judged. */
+    /** A level's {@code own} is no more than the desk had there, and not 0 where it has long rested. Books near an outage are not judged. */
     OWN_SIZE,
     /** A trader is shown only orders that they sent. */
     OWN_ORDERS_ONLY,

@@ -24,9 +24,7 @@ final class VenueChild {
             String execId,
             BigDecimal fee,
             String liquidity,
-            long expireTime,
-            boolean massStatus,
-            boolean corrections) {
+            long expireTime) {
         Execution inTermsOf(Terms terms) {
             return new Execution(event, id, execId, size, terms.ownPrice(price), fee);
         }
@@ -75,11 +73,7 @@ final class VenueChild {
     }
 
     String orderId() {
-        return orderIdOf(order.id());
-    }
-
-    static String orderIdOf(String childId) {
-        return childId.substring(0, childId.lastIndexOf('-'));
+        return order.id().substring(0, order.id().lastIndexOf('-'));
     }
 
     @Override

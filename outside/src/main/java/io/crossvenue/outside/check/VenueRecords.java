@@ -5,22 +5,19 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** Every child that the venues read or were asked about, whoever's order it was. */
+/** Every child that the venues read, whoever's order it was. */
 final class VenueRecords {
     final List<VenueChild> children = new ArrayList<>();
-    final List<UnsentChild> unsent = new ArrayList<>();
     private final Map<String, List<VenueChild>> byOrder = new HashMap<>();
 
     /** The file's name, less {@code .jsonl}, is the venue's. */
     void read(Path file) throws IOException {
         String venue = file.getFileName().toString().replace(".jsonl", "");
         Map<Long, VenueChild> byArrival = new HashMap<>();
-        Map<String, UnsentChild> asked = new LinkedHashMap<>();
         Json.readLines(file, VenueChild.Line.class, line -> {
             if (line.event().equals("order")) {
                 VenueChild child = new VenueChild(venue, line);
@@ -31,12 +28,8 @@ final class VenueRecords {
             } else if (line.arrival() > 0) {
                 Objects.requireNonNull(byArrival.get(line.arrival()), () -> file + " has no order for " + line)
                         .add(line);
-            } else if (line.event().equals("query") && !line.massStatus() && !line.corrections()) {
-                asked.merge(line.id(), new UnsentChild(venue, line.id(), line.t(), line.t()), UnsentChild::askedAgain);
             }
         });
-        byArrival.values().forEach(child -> asked.remove(child.order.id()));
-        unsent.addAll(asked.values());
     }
 
     List<VenueChild> of(String orderId) {
