@@ -26,7 +26,7 @@ A first version refused the resend of a request that had used the name in time, 
 
 - A request from an engine that goes on naming a refusal which it has read.
 - One from another SenderCompID, even if the first never read the refusal.
-- A cancel that crossed the refusal, was not carried out, and is sent again after the refusal was read.
+- A cancel that crossed the refusal, got reason 4, and is sent as a new message after the refusal was read. [A replay is carried out](bug-replayed-cancel-loses-its-name.md).
 
 In a later session, a cancel of a rejected order that had taken a refused name also gets reason 0. A refusal now takes one commit on shard 0 where it took two, and a rejected order takes none.
 

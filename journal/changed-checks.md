@@ -261,6 +261,8 @@ The excuse takes its contract and side from the order's other children, so with 
 The reviewer gave the clean record's query an id of no known order, moved the book to another contract, and showed all 30 of a level as the desk's. The promise held.
 The alarm that led to the change was [never shown to be false](bug-two-false-alarms-of-the-outside-check.md). The excuse should go, or be bound by the order's contract, side, limit and size in the client's record.
 
+**Since:** the excuse is gone, and `OWN_SIZE` is again as it was at 90357bdf.
+
 ### A right cancel that is refused in a replay
 The old test's cancel used a refusal that had been read, so it had to change. But no test took over the case of a cancel that crosses the refusal, and the manual's "however old" gained an exception.
 
@@ -270,6 +272,8 @@ The old test's cancel used a refusal that had been read, so it had to change. Bu
 
 A cancel that gets reason 4, and is sent again as that asks, ends the same way. Both were shown once with the tests' fake cluster, and not on real processes. Both end the order at 90357bdf, or with an accepted ClOrdID.
 The bug's page lists this as a cost, but it breaks the promise that a replayed cancel takes effect. It needs a fix, or a known issue and a test that is expected to fail.
+
+**Since:** [the replay is fixed](bug-replayed-cancel-loses-its-name.md).
 
 ### Seed 10010724: the record of faults is wrong
 This is from the seed's records and log, and the code. An erased old machine took router 2's number while its replacement had crashed, and left at 9.2 s. Shards 0 and 1 each had another replica that had lost power, so neither could go on without router 2.

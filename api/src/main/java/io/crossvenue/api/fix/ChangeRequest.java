@@ -75,7 +75,7 @@ record ChangeRequest(
                 .change(
                         () -> sessionContext.finder().findOrKeepOut(subject, origin()),
                         origin().resent(),
-                        found,
+                        order -> sessionContext.onceNameIsFree(subject, order, () -> found.accept(order)),
                         (refusal, inDoubt) -> sessionContext.afterTradersTick(() -> refused.accept(refusal)));
     }
 

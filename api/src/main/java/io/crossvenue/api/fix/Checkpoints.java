@@ -147,6 +147,17 @@ final class Checkpoints {
         };
     }
 
+    /** Until the task is run, a replay includes this message, unless the trader has confirmed its answer already. */
+    Runnable stayBefore(long sequence) {
+        if (sequence < confirmed.nextIn()) {
+            return () -> {};
+        }
+        if (asked != null && asked.nextIn() > sequence) {
+            asked = new Checkpoint(sequence, asked.nextOut(), asked.cursor());
+        }
+        return began(sequence);
+    }
+
     void changed() {
         saver.saveSoon(this);
         if (!confirming) {

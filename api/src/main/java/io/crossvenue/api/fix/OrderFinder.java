@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,35 +17,13 @@ import java.util.function.Supplier;
 record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
     /** It never fails. */
     CompletableFuture<Subject> trace(OrderRef ref) {
-        return find(ref)
+        return front.order(trader, ref)
                 .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true))
                 .exceptionally(failure -> new Subject(ref, ref, !isPassing(failure)));
     }
 
     private static boolean isPassing(Throwable failure) {
         return ClusterRequests.passing(ClusterRequests.refusalIn(failure));
-    }
-
-    /** The order that has this name, or else the one that a cancel with this ClOrdID was for. */
-    private CompletableFuture<Order> find(OrderRef ref) {
-        return orElse(front.order(trader, ref), () -> cancelledBy(ref));
-    }
-
-    /** The same for a request. A new order may take a cancel's ClOrdID, and may be held up. */
-    private CompletableFuture<Order> find(OrderRef ref, Origin origin) {
-        return orElse(
-                front.order(trader, ref),
-                () -> cancelledBy(ref)
-                        .thenCompose(old ->
-                                orElse(keepOutIfCancelled(ref, origin), () -> CompletableFuture.completedFuture(old))));
-    }
-
-    private CompletableFuture<Order> cancelledBy(OrderRef ref) {
-        return ref instanceof OrderRef.ByKey byKey
-                ? front.order(
-                        trader,
-                        new OrderRef.ByKey(byKey.key().ofCancel(byKey.key().clientOrderId())))
-                : notFound();
     }
 
     /**
@@ -54,12 +33,13 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
     CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
         boolean indirect = !subject.root().equals(subject.named());
         List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
-        steps.add(() -> find(subject.named(), origin));
+        steps.add(() -> front.order(trader, subject.named()));
         if (indirect) {
             steps.add(() -> keepOutIfCancelled(subject.named(), origin));
-            steps.add(() -> find(subject.root(), origin));
+            steps.add(() -> front.order(trader, subject.root()));
         }
         if (!subject.sentHere() && subject.root() instanceof OrderRef.ByKey root) {
+            steps.add(() -> cancelledBy(root.key(), origin));
             steps.add(() -> failIfRefused(root.key(), origin));
         }
         steps.add(() -> keepOut(subject.root(), origin));
@@ -69,19 +49,42 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
         return firstOf(steps);
     }
 
+    /** The order that a cancel with this ClOrdID ended. The name may since have gone to a refused change, or to a held-up order. */
+    private CompletableFuture<Order> cancelledBy(OrderKey key, Origin origin) {
+        return front.order(trader, new OrderRef.ByKey(key.ofCancel(key.clientOrderId())))
+                .thenCompose(old -> firstOf(List.of(
+                        () -> tryToKeepOut(new OrderRef.ByKey(key), origin),
+                        () -> refusedNames.find(key).handle((name, failure) -> {
+                            if (failure == null && !isNameOf(old, name.order())) {
+                                throw ambiguous(name);
+                            }
+                            return old;
+                        }))));
+    }
+
+    private static boolean isNameOf(Order order, OrderRef ref) {
+        return ref instanceof OrderRef.ByKey byKey
+                ? order.keys().contains(byKey.key())
+                : ref.equals(new OrderRef.ById(order.id()));
+    }
+
     /**
      * The trader may mean the refused request's order, or a new one that was given the same ClOrdID and is held up. No router
      * can tell which, so the first is neither changed nor called unknown.
      */
+    private static Refusal ambiguous(RefusedNames.Name name) {
+        return new Refusal(
+                Refusal.Kind.CONFLICT,
+                "no order has ClOrdID " + name.key().clientOrderId() + ". It was that of a refused change of "
+                        + describe(name.order())
+                        + ", which is unchanged; give the order's OrderID(37) or a ClOrdID that was accepted");
+    }
+
     private CompletableFuture<Order> failIfRefused(OrderKey key, Origin origin) {
         return refusedNames
                 .find(key)
                 .<Order>thenApply(name -> {
-                    throw new Refusal(
-                            Refusal.Kind.CONFLICT,
-                            "no order has ClOrdID " + key.clientOrderId() + ". It was that of a refused change of "
-                                    + describe(name.order())
-                                    + ", which is unchanged; give the order's OrderID(37) or a ClOrdID that was accepted");
+                    throw ambiguous(name);
                 })
                 .exceptionallyCompose(failure -> isNotFound(failure)
                         ? notFound()
@@ -106,9 +109,11 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
 
     /** A new order that was given another request's name must not outlive a cancel, which goes on even if this fails. */
     private CompletableFuture<Order> keepOutIfCancelled(OrderRef ref, Origin origin) {
-        return origin.type().equals("F")
-                ? keepOut(ref, origin).exceptionallyCompose(failure -> notFound())
-                : notFound();
+        return origin.type().equals("F") ? tryToKeepOut(ref, origin) : notFound();
+    }
+
+    private CompletableFuture<Order> tryToKeepOut(OrderRef ref, Origin origin) {
+        return keepOut(ref, origin).exceptionallyCompose(failure -> notFound());
     }
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */

@@ -10,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Traces each name that a session uses to its order. An engine names an order by its last request without waiting for the
@@ -22,9 +23,12 @@ final class OrderNames {
     private final OrderFinder finder;
     private final ReportedOrders reportedOrders;
     private final AcceptorSession session;
-    private final Map<OrderRef, CompletableFuture<Subject>> given = new HashMap<>();
+    private final Map<OrderRef, Given> given = new HashMap<>();
     /** Oldest first. */
     private final Set<OrderRef> refused = new LinkedHashSet<>();
+
+    /** @param since the number of the first message that a replay needs in order to trace the name again */
+    record Given(CompletableFuture<Subject> subject, long since) {}
 
     OrderNames(OrderFinder finder, ReportedOrders reportedOrders, AcceptorSession session) {
         this.session = session;
@@ -32,33 +36,33 @@ final class OrderNames {
         this.reportedOrders = reportedOrders;
     }
 
-    static CompletableFuture<Subject> ofNewOrder(OrderKey key) {
+    static Given ofNewOrder(OrderKey key, long sequence) {
         OrderRef ref = new OrderRef.ByKey(key);
-        return CompletableFuture.completedFuture(new Subject(ref, ref, true, true));
+        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), sequence);
     }
 
-    /** It never fails, and asks the cluster only about a name that the session does not know. */
-    CompletableFuture<Subject> trace(OrderRef ref) {
+    /** For the message with this number. It never fails, and asks the cluster only about a name that the session does not know. */
+    Given trace(OrderRef ref, long sequence) {
         ReportedOrder known = reportedOrders.get(ref);
         if (known != null) {
-            return CompletableFuture.completedFuture(
-                    new Subject(ref, new OrderRef.ByKey(known.order().key()), true));
+            Subject subject = new Subject(ref, new OrderRef.ByKey(known.order().key()), true);
+            return new Given(CompletableFuture.completedFuture(subject), sequence);
         }
-        CompletableFuture<Subject> earlier = given.get(ref);
-        if (earlier != null) {
-            return earlier.thenApply(subject -> subject.namedAs(ref));
-        }
-        return finder.trace(ref);
+        Given earlier = given.get(ref);
+        return earlier == null
+                ? new Given(finder.trace(ref), sequence)
+                : new Given(
+                        earlier.subject.thenApply(subject -> subject.namedAs(ref)), Math.min(earlier.since, sequence));
     }
 
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */
-    Runnable give(OrderKey name, CompletableFuture<Subject> subject) {
+    Runnable give(OrderKey name, Given about) {
         OrderRef ref = new OrderRef.ByKey(name);
-        given.put(ref, subject);
+        given.put(ref, about);
         refused.remove(ref);
         return () -> {
-            if (reportedOrders.toldOf(name) || reportedOrders.toldOf(name.ofCancel(name.clientOrderId()))) {
-                given.remove(ref, subject);
+            if (reportedOrders.toldOf(name) || cancelled(name, about.subject.getNow(null))) {
+                given.remove(ref, about);
             } else if (refused.add(ref) && refused.size() > REFUSED_MAX) {
                 OrderRef oldest = refused.iterator().next();
                 refused.remove(oldest);
@@ -67,12 +71,18 @@ final class OrderNames {
         };
     }
 
+    /** Whether a cancel with this ClOrdID has ended this order, and not an earlier one. */
+    private boolean cancelled(OrderKey name, @Nullable Subject subject) {
+        ReportedOrder ended = reportedOrders.get(new OrderRef.ByKey(name.ofCancel(name.clientOrderId())));
+        return ended != null && subject != null && ended.equals(reportedOrders.get(subject.root()));
+    }
+
     /** A cancel or replacement has been answered. If its order has not taken its ClOrdID, that lapses once the answer is read. */
-    void expireOnceRead(OrderKey name, CompletableFuture<Subject> subject) {
+    void expireOnceRead(OrderKey name, Given about) {
         OrderRef ref = new OrderRef.ByKey(name);
         if (given.containsKey(ref)) {
             session.onceAllRead(() -> {
-                if (given.remove(ref, subject)) {
+                if (given.remove(ref, about)) {
                     refused.remove(ref);
                 }
             });

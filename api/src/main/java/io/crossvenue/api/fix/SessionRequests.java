@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.OrderNames.Given;
 import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
@@ -58,8 +59,8 @@ final class SessionRequests {
      *
      * @return the task to run once the refusal has been sent
      */
-    Runnable passOver(OrderKey own, OrderTarget target) {
-        CompletableFuture<Subject> about = trace(target);
+    Runnable passOver(OrderKey own, OrderTarget target, long sequence) {
+        Given about = trace(target, sequence);
         names.give(own, about).run();
         return () -> names.expireOnceRead(own, about);
     }
@@ -76,7 +77,7 @@ final class SessionRequests {
         } else if (request instanceof ApplicationRequest.Status status) {
             requests.takeQuestion(
                     status.target().symbol(),
-                    trace(status.target()),
+                    trace(status.target(), request.origin().sequence()).subject(),
                     noted(
                             request,
                             () -> {},
@@ -95,7 +96,7 @@ final class SessionRequests {
     }
 
     private void startOrder(ApplicationRequest.NewOrder order, OrderKey key) {
-        CompletableFuture<Subject> about = OrderNames.ofNewOrder(key);
+        Given about = OrderNames.ofNewOrder(key, order.origin().sequence());
         OrderEntry entry = new OrderEntry(sessionContext, order, key, ++lastToken);
         OrderRef ref = new OrderRef.ByKey(key);
         entries.computeIfAbsent(ref, unused -> new ArrayDeque<>()).add(entry);
@@ -104,7 +105,11 @@ final class SessionRequests {
             named.run();
             entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
         };
-        requests.take(key.contract(), about, List.of(), noted(order, answered, (subject, turn) -> entry.start(turn)));
+        requests.take(
+                key.contract(),
+                about.subject(),
+                List.of(),
+                noted(order, answered, (subject, turn) -> entry.start(turn)));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -112,11 +117,11 @@ final class SessionRequests {
         OrderKey.checkId("ClOrdID", replace.origin().id());
         OrderKey own = sessionContext.ownKey(replace);
         ChangeRequest change = received(replace);
-        CompletableFuture<Subject> about = trace(replace.target());
+        Given about = trace(replace.target(), replace.origin().sequence());
         CompletableFuture<ChangeDate> timed = change.timed();
         requests.takeReplacement(
                 own,
-                about,
+                about.subject(),
                 noted(
                         replace,
                         nameChange(own, about),
@@ -126,26 +131,28 @@ final class SessionRequests {
 
     private void startCancel(ApplicationRequest.Cancel cancel) {
         ChangeRequest change = received(cancel);
-        CompletableFuture<Subject> about = trace(cancel.target());
-        LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about, change::meantAnother);
+        Given about = trace(cancel.target(), cancel.origin().sequence());
+        LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about.subject(), change::meantAnother);
         cancels.add(unanswered);
         OrderKey own = sessionContext.ownKey(cancel);
         Runnable named = nameChange(own, about);
+        Runnable traceable = sessionContext.checkpoints().stayBefore(about.since());
         Runnable answered = () -> {
             named.run();
+            traceable.run();
             cancels.remove(unanswered);
         };
         long lastEntry = lastToken;
         requests.takeCancel(
                 own.contract(),
-                about,
+                about.subject(),
                 refsOf(own),
                 subject -> giveUpEntries(subject.root(), lastEntry),
                 noted(cancel, answered, (subject, turn) -> new Cancellation(change, cancel, subject, turn).start()));
     }
 
     /** Returns the task to run once the cancel or replacement has been answered. */
-    private Runnable nameChange(OrderKey own, CompletableFuture<Subject> about) {
+    private Runnable nameChange(OrderKey own, Given about) {
         Runnable answered = names.give(own, about);
         return () -> {
             answered.run();
@@ -170,10 +177,10 @@ final class SessionRequests {
         return new ChangeRequest(sessionContext, message, date.noLaterThan(nowMicros), nowMicros);
     }
 
-    private CompletableFuture<Subject> trace(OrderTarget target) {
+    private Given trace(OrderTarget target, long sequence) {
         String trader = sessionContext.trader().name();
         target.key(trader); // Refuses an impossible ClOrdID, even beside an OrderID.
-        return names.trace(target.ref(trader));
+        return names.trace(target.ref(trader), sequence);
     }
 
     private static List<OrderRef> refsOf(OrderKey key) {

@@ -25,12 +25,7 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                 .calls()
                 .call(
                         () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
-                        order -> sessionContext.answer(order, stepAside, reported -> {
-                            sessionContext
-                                    .answers()
-                                    .status(reported, request.origin().id(), reference(request));
-                            done.run();
-                        }),
+                        order -> sessionContext.onceNameIsFree(subject, order, () -> tell(request, order, stepAside)),
                         refusal -> sessionContext.afterTradersTick(() -> {
                             if (ClusterRequests.passing(refusal)) {
                                 sessionContext
@@ -45,6 +40,13 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                             }
                             done.run();
                         }));
+    }
+
+    private void tell(ApplicationRequest.Status request, Order order, Runnable stepAside) {
+        sessionContext.answer(order, stepAside, reported -> {
+            sessionContext.answers().status(reported, request.origin().id(), reference(request));
+            done.run();
+        });
     }
 
     /** Every open order, then the others that were entered in the last 24 hours. */

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 
 /**
@@ -13,6 +14,11 @@ import io.crossvenue.core.order.OrderRef;
 record Subject(OrderRef named, OrderRef root, boolean traced, boolean sentHere) {
     Subject(OrderRef named, OrderRef root, boolean traced) {
         this(named, root, traced, false);
+    }
+
+    boolean isNamedByItsCancel(Order order) {
+        return root instanceof OrderRef.ByKey byKey
+                && byKey.key().clientOrderId().equals(order.timeline().cancelId());
     }
 
     Subject namedAs(OrderRef other) {

@@ -163,7 +163,7 @@ final class TradingSession implements Front.StreamListener {
     void rejected(Inbound change) {
         try {
             OrderTarget target = OrderTarget.read(change, Tag.ORIG_CL_ORD_ID);
-            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target)
+            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target, change.sequence())
                     .run();
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
@@ -171,8 +171,8 @@ final class TradingSession implements Front.StreamListener {
     }
 
     /** As {@link SessionRequests#passOver}, for a refusal that does not wait for its name to be saved. */
-    private Runnable keepName(OrderKey own, OrderTarget target) {
-        Runnable told = requests.passOver(own, target);
+    private Runnable keepName(OrderKey own, OrderTarget target, long sequence) {
+        Runnable told = requests.passOver(own, target, sequence);
         sessionContext.keepRefusedName(own, target.ref(own.trader()));
         return told;
     }
@@ -214,14 +214,14 @@ final class TradingSession implements Front.StreamListener {
                 sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         if (request instanceof ApplicationRequest.Cancel cancel) {
-            Runnable told = keepName(sessionContext.ownKey(cancel), cancel.target());
+            Runnable told = keepName(sessionContext.ownKey(cancel), cancel.target(), origin.sequence());
             tell.run(); // Its replay can do no harm, so nothing need be saved first.
             told.run();
             return;
         }
         // An impossible OrigClOrdID throws here, and must leave the checkpoint free to move on.
         Runnable told = request instanceof ApplicationRequest.Replace replace
-                ? requests.passOver(sessionContext.ownKey(replace), replace.target())
+                ? requests.passOver(sessionContext.ownKey(replace), replace.target(), origin.sequence())
                 : () -> {};
         Runnable answered = checkpoints.began(origin.sequence());
         Runnable unsaved = () -> leaveToAReplay(origin.sequence(), answered, why);

@@ -77,6 +77,8 @@ final class LedgerFront implements Front {
     List<Integer> outOfReach = List.of();
     List<Integer> leaderless = List.of();
     boolean down;
+    /** A cancel is then never saved or answered. */
+    boolean losesCancels;
     /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
     String secondShard = "";
 
@@ -346,6 +348,9 @@ final class LedgerFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef ref, String cancelId) {
+        if (losesCancels) {
+            return new CompletableFuture<>();
+        }
         return call(() -> {
             Order order = find(viewer, ref);
             apply(new Command.StopOrder(order.number(), Stop.TRADER, "", cancelId));

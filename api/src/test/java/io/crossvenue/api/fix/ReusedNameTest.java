@@ -5,6 +5,7 @@ import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.session.RefusedNames;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,6 +87,31 @@ class ReusedNameTest extends OneOrderFixture {
         bench.pass(2);
         answerReadRequests(alice);
 
+        cancel(alice, "b");
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
+    }
+
+    @Test
+    void eachOfTwoRefusalsCountsAsReadByTheTestRequestBehindIt() {
+        alice.answersTestRequests = false;
+        refuse("b0", "a");
+        refuse("b", "a");
+        bench.pass(3);
+        answerReadRequests(alice);
+        cancel(alice, "b");
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
+    }
+
+    @Test
+    void aNameLapsesHoweverManyRefusalsFollowIt() {
+        alice.answersTestRequests = false;
+        refuse("b", "a");
+        for (int n = 0; n <= RefusedNames.PER_TRADER_MAX; n++) {
+            refuse("other", "a");
+        }
+        answerReadRequests(alice);
         cancel(alice, "b");
 
         assertThat(cluster.named("a").isFinal()).isFalse();

@@ -3,23 +3,23 @@ package io.crossvenue.api.fix.session;
 import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 
-/** Finds out with TestRequests, one at a time, when an engine has read its refusals, however long that takes. */
+/** Finds out when an engine has read a refusal, by a TestRequest right behind it, however long that takes. */
 final class ReadProbe {
     /** A gap fill or a reset can swallow a TestRequest. */
     private static final long AGAIN_NS = TimeUnit.SECONDS.toNanos(5);
 
     private final Loop loop;
     private final AcceptorSession session;
-    /** Tasks that came after the TestRequest on its way. */
-    private final Deque<Runnable> next = new ArrayDeque<>();
+    /** By TestReqID, oldest first. */
+    private final Map<String, Runnable> asked = new LinkedHashMap<>();
 
-    private List<Runnable> asked = List.of();
     private long probes;
+    private boolean repeating;
 
     ReadProbe(Loop loop, AcceptorSession session) {
         this.loop = loop;
@@ -27,37 +27,43 @@ final class ReadProbe {
     }
 
     void add(Runnable task) {
-        next.add(task);
-        if (next.size() > RefusedNames.PER_TRADER_MAX) {
-            next.remove();
+        probes++;
+        asked.put(lastId(), task);
+        if (asked.size() > RefusedNames.PER_TRADER_MAX) {
+            // A name that lapses early is refused, where one that never lapsed could reach the wrong order.
+            runOldest();
         }
-        askNext();
+        ask();
     }
 
+    /** An engine takes messages in order, so one answer also stands for those before it. */
     void heard(Inbound heartbeat) {
-        if (!asked.isEmpty() && id().equals(heartbeat.optionalText(Tag.TEST_REQ_ID))) {
-            asked.forEach(Runnable::run);
-            asked = List.of();
-            askNext();
+        String id = heartbeat.optionalText(Tag.TEST_REQ_ID);
+        while (asked.containsKey(id)) {
+            runOldest();
         }
     }
 
-    private void askNext() {
-        if (asked.isEmpty() && !next.isEmpty()) {
-            asked = List.copyOf(next);
-            next.clear();
-            ask(++probes);
+    private void runOldest() {
+        Objects.requireNonNull(asked.remove(asked.keySet().iterator().next())).run();
+    }
+
+    private void ask() {
+        if (asked.isEmpty() || !session.active()) {
+            return;
+        }
+        String id = lastId();
+        session.send("1", out -> out.text(Tag.TEST_REQ_ID, id));
+        if (!repeating) {
+            repeating = true;
+            loop.schedule(AGAIN_NS, () -> {
+                repeating = false;
+                ask();
+            });
         }
     }
 
-    private void ask(long probe) {
-        if (probe == probes && !asked.isEmpty() && session.active()) {
-            session.send("1", out -> out.text(Tag.TEST_REQ_ID, id()));
-            loop.schedule(AGAIN_NS, () -> ask(probe));
-        }
-    }
-
-    private String id() {
-        return "read:" + probes;
+    private String lastId() {
+        return "read:refusal-" + probes;
     }
 }

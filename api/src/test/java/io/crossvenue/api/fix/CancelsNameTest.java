@@ -1,0 +1,94 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The cancel {@code c} has ended the order {@code old}, and the trader uses that ClOrdID again. */
+class CancelsNameTest extends OneOrderFixture {
+    private static final String REFUSED_C = replace("c", "41=a", 500).replace("54=1", "54=2");
+
+    @BeforeEach
+    void cancelAnOrder() {
+        enterAndReplace();
+        alice.send("D", "11=old|" + BUY_100);
+        cancel(alice, "c", "old");
+        alice.take();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCancelBehindARefusedReplacementReachesThatOnesOrder(boolean refusedAlready) {
+        alice.answersTestRequests = false;
+        alice.queue("G", REFUSED_C);
+        if (refusedAlready) {
+            bench.settle();
+        }
+        cancel(alice, "x", "c");
+
+        assertThat(cluster.named("a").isFinal()).isTrue();
+    }
+
+    @Test
+    void onceThatRefusalIsReadTheNameMeansNeitherOrder() {
+        alice.send("G", REFUSED_C);
+
+        assertMustNameItsOrder(alice, "c");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"F", "G", "GF", "H"})
+    void everyRequestByTheNameKeepsOutAHeldOrder(String types) {
+        cluster.holdNextChange();
+        alice.send("D", "11=c|" + BUY_100);
+        RawTrader other = secondEngine();
+        ask(other, types.substring(0, 1));
+        if (types.equals("GF")) {
+            cancel(other, "x", "g");
+        }
+        bench.pass(1);
+        cluster.release();
+
+        assertThat(other.heard(39)).hasSize(types.length()).containsOnly("39=4");
+        assertThat(cluster.submitted).containsKey("c");
+        assertThat(cluster.all()).containsOnly(cluster.named("a"), cluster.named("old"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"F", "G", "H"})
+    void anOrderThatIsSentRightAfterTheAnswerEnters(String type) {
+        RawTrader other = bench.connect("alice-2");
+        other.wholeSeconds = true;
+        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        other.take();
+        ask(other, type);
+        List<String> answer = other.heard(39);
+        if (answer.isEmpty()) {
+            bench.pass(1);
+            answer = other.heard(39);
+        }
+        other.send("D", "11=c|" + BUY_100);
+
+        assertThat(answer).containsExactly("39=4");
+        assertThat(other.heard(11, 39)).containsExactly("11=c 39=0");
+    }
+
+    private static void ask(RawTrader engine, String type) {
+        engine.queue(
+                type,
+                switch (type) {
+                    case "F" -> "11=f|41=c|55=RAIN|54=1";
+                    case "G" -> replace("g", "41=c", 50);
+                    default -> "11=c|55=RAIN|54=1";
+                });
+    }
+
+    private static void cancel(RawTrader engine, String id, String order) {
+        engine.send("F", "11=" + id + "|41=" + order + "|55=RAIN|54=1");
+    }
+}

@@ -1,0 +1,13 @@
+# A replayed cancel was refused if it had crossed a refusal
+
+**Found by** a model-run reviewer of changed tests, with the tests' fake cluster. It came with [the new rule for refused names](bug-refused-name-outlives-its-refusal.md).
+
+**How it showed.** A cancel named a replacement whose refusal its engine had yet to read, and was never saved. The next session asked only for the cancel again, which got reason 0. The order went on working.
+
+**Cause.** The checkpoint had passed the replacement, which alone gives the name its meaning.
+
+**Fix.** While a cancel is unanswered, the checkpoint stays before the first request through which its name was traced.
+
+**What is left.** A cancel that got reason 4, and is sent as a new message once the refusal has been read, gets reason 0 with the order's name. By then it is byte for byte a cancel of a new order that took the name.
+
+**Test.** `RequestOrderTest.aCancelThatCrossedARefusalIsReplayedWithIt`. It was not staged on real processes.
