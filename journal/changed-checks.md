@@ -256,6 +256,8 @@ The excuse takes the longest status lag that the venue's record ever gave. But a
 There a router can settle a lost child in a round trip, so one that failed to route its size again would pass. The excused case in `PriceCheckTest` is itself such a venue.
 The excuse should need a venue that is not `ordered`, and the lag in force when the child arrived. Seed 9300686 has both.
 
+**Done.** It now needs both. `PriceCheckTest`'s excused case is a `deadline` venue, and three cases are added that the old excuse let pass: an `ordered` venue, a lag that ended before the child, and one that began after it.
+
 ### An unsent child that excuses any level
 The excuse takes its contract and side from the order's other children, so with none it fits them all. It has no bound on price, and none on size but the level's.
 The reviewer gave the clean record's query an id of no known order, moved the book to another contract, and showed all 30 of a level as the desk's. The promise held.

@@ -163,7 +163,7 @@ final class PriceCheck {
     private boolean lostForGood(Child child, Line submit) {
         return child.done != null
                 && child.done.status.equals("lost")
-                && child.order.t + run.venue(child.order.venue).statusLagMicros() >= submit.tradesUntil();
+                && run.venue(child.order.venue).statusLagsUntil(child.order.t, submit.tradesUntil());
     }
 
     /** The order is still judged by the price that it chose. The fee is known only if that was its venue's best price. */

@@ -3,6 +3,9 @@ package io.crossvenue.lab.audit;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** What a venue's record says of the venue itself: what it guarantees, and when it was in trouble. */
 final class VenueFacts {
@@ -22,6 +25,7 @@ final class VenueFacts {
 
     private final Deque<Long> messages = new ArrayDeque<>();
     private final Deque<Long> queries = new ArrayDeque<>();
+    private final NavigableMap<Long, Long> statusLagsSince = new TreeMap<>();
     private String finality = "";
     private boolean exactExpiry;
     private boolean anyExpiry;
@@ -51,7 +55,9 @@ final class VenueFacts {
         exactExpiry = expiry.equals("exact");
         anyExpiry = !expiry.equals("none");
         feedLagMicros = Math.max(feedLagMicros, fields.wholeOr("feedLagMicros", 0));
-        statusLagMicros = Math.max(statusLagMicros, fields.wholeOr("statusLagMicros", 0));
+        long statusLag = fields.wholeOr("statusLagMicros", 0);
+        statusLagMicros = Math.max(statusLagMicros, statusLag);
+        statusLagsSince.put(t, statusLag);
         roundTripMicros = Math.max(roundTripMicros, fields.wholeOr("roundTripMicros", 0));
         limitPerSec = fields.wholeOr("limitPerSec", Long.MAX_VALUE);
         highestLimitPerSec = Math.max(highestLimitPerSec, limitPerSec);
@@ -130,9 +136,10 @@ final class VenueFacts {
         return statusLagMicros + roundTripMicros;
     }
 
-    /** The most that it has been. */
-    long statusLagMicros() {
-        return statusLagMicros;
+    /** Whether its answers could not show an event before that time. An ordered venue's never lag, whatever its setting. */
+    boolean statusLagsUntil(long eventAt, long until) {
+        Map.Entry<Long, Long> inForce = statusLagsSince.floorEntry(eventAt);
+        return !finality.equals("ordered") && inForce != null && eventAt + inForce.getValue() >= until;
     }
 
     /** The most that it has been. */

@@ -46,6 +46,13 @@ class PriceCheckTest {
                         "its better fills were sent before the colleague left",
                         betterChild(colleagueLeaves(), 5_002, false).report(5_010, "L", "filled", 100)),
                 named("its lost child could have been settled in time", losesChild("0.50", 100, 900)),
+                named("its child was lost by an ordered venue", losesChild(alder("ordered", 1_500), "0.50", 100)),
+                named(
+                        "the status lagged only before its child was lost",
+                        losesChild(alderBecomes(1_000, 0, alder("deadline", 1_500)), "0.50", 100)),
+                named(
+                        "the status lagged only after its child was lost",
+                        alderBecomes(6_600, 1_500, losesChild("0.50", 100, 0))),
                 named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
                 named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
                 named(
@@ -160,12 +167,27 @@ class PriceCheckTest {
         return records.line("venues/birch.jsonl", 6_000, "best", keys);
     }
 
-    /** The order works for a second. */
     private static RunRecords losesChild(String price, long size, long statusLagMs) {
-        String terms = "'finality':'ordered','expiry':'none','statusLagMicros':" + statusLagMs * 1_000;
+        return losesChild(alder("deadline", statusLagMs), price, size);
+    }
+
+    /** The order works for a second. */
+    private static RunRecords alder(String finality, long statusLagMs) {
+        return submitted(IOC + ",'workForMs':1000")
+                .line("venues/alder.jsonl", 0, "state", terms(finality, statusLagMs));
+    }
+
+    private static RunRecords alderBecomes(long ms, long statusLagMs, RunRecords records) {
+        return records.line("venues/alder.jsonl", ms, "state", terms("deadline", statusLagMs));
+    }
+
+    private static String terms(String finality, long statusLagMs) {
+        return "'finality':'%s','expiry':'none','statusLagMicros':%d".formatted(finality, statusLagMs * 1_000);
+    }
+
+    private static RunRecords losesChild(RunRecords submitted, String price, long size) {
         String keys = "'contract':'C0','side':'buy','price':'%s','timeInForce':'ioc','size':%d".formatted(price, size);
-        return offer(submitted(IOC + ",'workForMs':1000"), "0.50", 4_000, 7_000)
-                .line("venues/alder.jsonl", 0, "state", terms)
+        return offer(submitted, "0.50", 4_000, 7_000)
                 .venue(5_002, "alder", "order", "L-1", keys)
                 .done(5_003, "alder", "L-1", "lost")
                 .report(6_510, "L", "cancelled", 0);
