@@ -9,4 +9,9 @@ So one of the two must be treated as the other. An order that ends early can be 
 
 **Cost.** In every upgrade from 0.1.0, an order whose child was being cancelled at the moment of the stop is cancelled, where it used to be moved.
 
+**Still open.** An order with no unlogged cancel goes on. A model-run tester showed two fill after a pull, on real processes: one had no child, and one a pending amendment.
+Ending an order in spite of its amendment was tried, and the tester's case still filled. The likely reason is that the leader logs the amendment's own cancel before it hears of the pull's.
+Stopping all orders on one such cancel would end the whole book in every upgrade that catches a move under way.
+The router that pulled turns on the kill switch when it returns. `andItStopsTheOrdersWithNoUnloggedCancel` is expected to fail.
+
 **Test.** `CancelLogTest.aPullJustAfterTheUpgradeEndsTheOrderWithNoAlarm`. It replaces a test with the same steps, which held that the move goes on.

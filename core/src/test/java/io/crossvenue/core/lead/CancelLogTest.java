@@ -4,6 +4,7 @@ import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -19,6 +20,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A cancel commits before it leaves, so one that only the venue knows of shows that the log has lost history. */
 class CancelLogTest {
@@ -206,6 +209,18 @@ class CancelLogTest {
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
         assertThat(shard.order(order).stop()).isEqualTo(Stop.OPERATOR);
         assertThat(shard.ledger.alerts()).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An ordinary upgrade looks the same", withExceptions = MultipleFailuresError.class)
+    void andItStopsTheOrdersWithNoUnloggedCancel() {
+        List<Long> orders = List.of(shard.restOnA(), shard.restOnA());
+        shard.leader.propose(new Command.BeginChecks(1));
+        confirmCancel();
+
+        assertThat(orders).anyMatch(order -> shard.order(order).stop() != null);
+        assertSoftly(promise ->
+                promise.assertThat(orders).allMatch(order -> shard.order(order).stop() != null));
     }
 
     @Test
