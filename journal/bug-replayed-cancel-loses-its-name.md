@@ -6,8 +6,9 @@
 
 **Cause.** The checkpoint had passed the replacement, which alone gives the name its meaning.
 
-**Fix.** While a cancel is unanswered, the checkpoint stays before the first request through which its name was traced.
+**Fix.** The checkpoint stays before the first request through which a change was traced, until that change is saved or its refusal is read.
+A first version held it only for an unanswered cancel. A model-run tester then lost a cancel behind two refused replacements, on real processes, in three runs of three.
 
 **What is left.** A cancel that got reason 4, and is sent as a new message once the refusal has been read, gets reason 0 with the order's name. By then it is byte for byte a cancel of a new order that took the name.
 
-**Test.** `RequestOrderTest.aCancelThatCrossedARefusalIsReplayedWithIt`. It was not staged on real processes.
+**Test.** `CrossedRefusalTest`. The tester's script passed after the fix.

@@ -18,4 +18,5 @@ Other limits have arguments of their own:
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
 - [The repeat of a forgotten order that no venue names](bug-forgotten-order-trades-again.md)
 - [A ClOrdID that is reused before its refusal is known to be read](bug-refused-name-outlives-its-refusal.md)
+- [A pull that only a dead router knows of](bug-pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bug-pull-after-an-upgrade-from-0.1.0.md)
 - [Cancels after a power cut, with a shard still down](desk-leads.md)

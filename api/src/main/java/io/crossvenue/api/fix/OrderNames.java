@@ -77,15 +77,22 @@ final class OrderNames {
         return ended != null && subject != null && ended.equals(reportedOrders.get(subject.root()));
     }
 
-    /** A cancel or replacement has been answered. If its order has not taken its ClOrdID, that lapses once the answer is read. */
-    void expireOnceRead(OrderKey name, Given about) {
+    /**
+     * A cancel or replacement has been answered. If its order has not taken its ClOrdID, that lapses once the answer is read.
+     *
+     * @param gone runs once no request can be traced through this one any more
+     */
+    void expireOnceRead(OrderKey name, Given about, Runnable gone) {
         OrderRef ref = new OrderRef.ByKey(name);
-        if (given.containsKey(ref)) {
-            session.onceAllRead(() -> {
-                if (given.remove(ref, about)) {
-                    refused.remove(ref);
-                }
-            });
+        if (!given.containsKey(ref)) {
+            gone.run();
+            return;
         }
+        session.onceAllRead(() -> {
+            if (given.remove(ref, about)) {
+                refused.remove(ref);
+            }
+            gone.run();
+        });
     }
 }

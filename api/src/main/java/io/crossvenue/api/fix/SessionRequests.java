@@ -62,7 +62,7 @@ final class SessionRequests {
     Runnable passOver(OrderKey own, OrderTarget target, long sequence) {
         Given about = trace(target, sequence);
         names.give(own, about).run();
-        return () -> names.expireOnceRead(own, about);
+        return lapse(own, about, sequence);
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */
@@ -124,7 +124,7 @@ final class SessionRequests {
                 about.subject(),
                 noted(
                         replace,
-                        nameChange(own, about),
+                        nameChange(own, about, replace.origin().sequence()),
                         (subject, turn) -> timed.thenAccept(
                                 date -> tasks.run(new Replacement(change, replace, date, subject, turn)::start))));
     }
@@ -135,11 +135,9 @@ final class SessionRequests {
         LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about.subject(), change::meantAnother);
         cancels.add(unanswered);
         OrderKey own = sessionContext.ownKey(cancel);
-        Runnable named = nameChange(own, about);
-        Runnable traceable = sessionContext.checkpoints().stayBefore(about.since());
+        Runnable named = nameChange(own, about, cancel.origin().sequence());
         Runnable answered = () -> {
             named.run();
-            traceable.run();
             cancels.remove(unanswered);
         };
         long lastEntry = lastToken;
@@ -152,12 +150,19 @@ final class SessionRequests {
     }
 
     /** Returns the task to run once the cancel or replacement has been answered. */
-    private Runnable nameChange(OrderKey own, Given about) {
+    private Runnable nameChange(OrderKey own, Given about, long sequence) {
         Runnable answered = names.give(own, about);
+        Runnable lapse = lapse(own, about, sequence);
         return () -> {
             answered.run();
-            names.expireOnceRead(own, about);
+            lapse.run();
         };
+    }
+
+    /** For as long as a change may be replayed or named, so must the requests through which its order was traced. */
+    private Runnable lapse(OrderKey own, Given about, long sequence) {
+        Runnable gone = about.since() < sequence ? sessionContext.checkpoints().stayBefore(about.since()) : () -> {};
+        return () -> names.expireOnceRead(own, about, gone);
     }
 
     /** Completes once each NewOrderSingle with this name, up to this token, has been entered or rejected. */

@@ -533,42 +533,6 @@ class RequestOrderTest extends OneOrderFixture {
         assertThat(alice.heard(11, 150)).containsExactly("11=g1 150=5", "11=g2 150=5");
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 3})
-    void aCancelThatCrossedARefusalIsReplayedWithIt(int secondsBetween) {
-        alice = bench.connect("alice");
-        alice.send("A", "98=0|108=30|554=alice-key");
-        enterAndReplace();
-        bench.pass(5);
-        alice.answersTestRequests = false;
-        int read = alice.all.size();
-        long number = alice.nextOut;
-        String refused =
-                "122=" + alice.time(0) + "|" + replace("g1", "41=g0", 500).replace("54=1", "54=2");
-        alice.send("G", refused);
-        bench.pass(secondsBetween);
-        cluster.losesCancels = true;
-        String cancel = "122=" + alice.time(0) + "|11=x|41=g1|55=RAIN|54=1";
-        alice.send("F", cancel);
-        alice.answersTestRequests = true;
-        List.copyOf(alice.all.subList(read, alice.all.size())).stream()
-                .filter(message -> message.get(35).equals("1"))
-                .forEach(message -> alice.send("0", "112=" + message.get(112)));
-        bench.pass(5);
-
-        reconnect();
-        cluster.losesCancels = false;
-        assertThat(alice.heard(35, 7)).contains("35=2 7=" + number);
-        long next = alice.nextOut;
-        alice.answersTestRequests = false;
-        alice.nextOut = number;
-        alice.send("G", "43=Y|" + refused);
-        alice.send("F", "43=Y|" + cancel);
-        alice.send("4", "43=Y|123=Y|36=" + next);
-
-        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
-    }
-
     /** With its numbers going on, and without closing the old connection. */
     private void reconnect() {
         alice.stopReading(true);

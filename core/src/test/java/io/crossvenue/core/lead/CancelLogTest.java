@@ -224,6 +224,18 @@ class CancelLogTest {
     }
 
     @Test
+    @ExpectedToFail(value = "The log's own cancel explains the pull's", withExceptions = MultipleFailuresError.class)
+    void aPullEndsAnOrderWhoseChildWasAlreadyBeingRecalled() {
+        long order = shard.restOnA();
+        shard.amend(order, new Amendment("r1", 0, 5_000));
+        confirmCancel();
+        shard.waitMillis(2_000);
+
+        assertSoftly(
+                promise -> promise.assertThat(shard.order(order).children()).hasSize(1));
+    }
+
+    @Test
     void withNoWitnessAnEarlierReleasesUnloggedCancelEndsThatOrderAlone() {
         long order = shard.restOnA();
         shard.leader.propose(new Command.BeginChecks(1));
