@@ -1,6 +1,6 @@
 # A router that was stopping logged an `IllegalStateException`
 
-**Found by** the promise check, once, on a crowded machine.
+**Found by** the testers' checker, once, on a crowded machine.
 
 **How it showed.** After SIGTERM, Netty logged "Failed to register an accepted channel", with a stack trace. That connection was closed, and the router stopped as usual.
 

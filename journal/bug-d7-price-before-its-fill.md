@@ -19,7 +19,7 @@ The first version of that judged by today's limit, and two of 100 simulator seed
 
 **Test.** `ReportOrderTest`, and `CorrectionsTest.reportsInAnyOrderAndAnyNumberOfTimesGiveOneResult`.
 
-**Reconciled.** Six random fault runs of the promise check, with corrections and lost reports, ended with `admin reconcile`. Three had no `none` venue, and exited 0 (`storm` 9411, `venues` 9412, `crashes` 9413).
+**Reconciled.** Six random fault runs of the testers' checker, with corrections and lost reports, ended with `admin reconcile`. Three had no `none` venue, and exited 0 (`storm` 9411, `venues` 9412, `crashes` 9413).
 Three had one, and exited 1 (9401 to 9403). Every difference there was on a child of that venue that the check's operator had settled by hand.
 
 **Why those differ.** In two more runs (`storm` 9501, `venues` 9502), all nine differences were fills that the check's operator had invented, for children that the `none` venue had lost. `reconcile` is right to show them.

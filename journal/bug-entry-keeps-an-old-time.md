@@ -1,6 +1,6 @@
 # A fill was stamped before its venue made it
 
-**Found by** the promise check, twice, on a machine with a load average of about 100.
+**Found by** the testers' checker, twice, on a machine with a load average of about 100.
 
 **How it showed.** A fill's `at` was 1.09 s before its `venueAt`, and an order's end 1.18 s before its venue cancelled the child.
 
@@ -17,7 +17,7 @@ took an order whose `expireAt` had passed since the entry began, and `LiveInquir
 
 **Cost.** A stalled leader logs up to one more entry for each 50 ms, and reads its clock for each command. Neither was measured.
 
-**Test.** `EntryStampsTest`. Four of its five cases fail without the fix; the fifth holds that close commands still share a time. The promise check was not run again.
+**Test.** `EntryStampsTest`. Four of its five cases fail without the fix; the fifth holds that close commands still share a time. The testers' checker was not run again.
 
 ## Still open: slow links set the time back
 

@@ -52,7 +52,7 @@ So the archive, retention and the checks for repeats and lost history all applie
 - A repeat often comes to another router. So fronts swapped hashes of what they refused, through the leader, every 100 ms. No answer's truth rested on those.
 - Repeats had their own queue at the leader, and shortened the slices of new orders. Without that, stale orders that no router had seen filled the thread.
 - Each front gave one later copy of a dismissed order a 429, and passed the next on.
-- An order that could rest was left alone. The first version cancelled those too, and broke P17 on 115 orders.
+- An order that could rest was left alone. The first version cancelled 115 of those too, although a `gtc` order must rest.
 
 Everything shared 7 cores of a crowded machine, whose speed drifted by a factor of two. The audit allows until 55 s. Stars mark versions that also dismissed resting orders.
 
@@ -70,7 +70,7 @@ Everything shared 7 cores of a crowded machine, whose speed drifted by a factor 
 | | | Dismissing, with a cheap hash | | Clean in its one run, with no election and a p99 of 1.0 s |
 
 **Why it was not kept.** It never passed at the full rate, and it made `flood.yaml` itself fail once. The likely cause was the MD5 of each refused key, in cold code, but that was found with time for only the two runs with a cheap hash.
-It also makes a flood save something, and does not help with `gtc` orders. The plan `flood` still broke P81: 681 late refusals against 6,503, the last after 41 s.
+It also makes a flood save something, and does not help with `gtc` orders. Refusals still outlasted a tester's flood: 681 late refusals against 6,503, the last after 41 s.
 
 On 32 quiet cores, `flood-queued.yaml` and `flood.yaml` were clean in three alternating runs of three, both at `7a802f04` and with this attempt. So the fault needs a machine that is short of cores.
 
@@ -96,4 +96,4 @@ The simulator puts no price on work, so `FloodModel` runs the real `Throttle` an
 `FloodsEndTest.aFloodOfClientsThatQueueEndsThoughTheyHaveLostPatience` is expected to fail, with 90,185 orders open. Its two controls pass: clients that drop, and fronts that refuse before the clients lose patience.
 A fix would have to add its final refusal to the model.
 
-The promise check's plan `flood` still breaks P81: refusals went on for 40 s after the flood. On 9 cores, one amendment also got a 503 for being held up. On 5 cores, one batch of cancels had no answer in 6 s, and a child filled 0.35 s after its expiry.
+A tester's flood still breaks [the promise on overload](../docs/scale.md#overload): refusals went on for 40 s after it. On 9 cores, one amendment also got a 503 for being held up. On 5 cores, one batch of cancels had no answer in 6 s, and a child filled 0.35 s after its expiry.

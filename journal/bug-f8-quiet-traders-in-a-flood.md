@@ -1,6 +1,6 @@
 # Quiet traders were refused beside hundreds of flooders
 
-**Found by** a tester who checked clients' records, with 600 flooders. Quiet traders were refused half of the time.
+**Found by** a model-run tester who checked clients' records, with 600 flooders. Quiet traders were refused half of the time.
 
 **Cause.** Nothing counted what a trader had sent. The leader's queue kept half of its room for traders with nothing waiting, which among 600 is nearly everyone.
 A front counted only the orders that it let through, and each flooder got about as few through as a quiet trader sent.
@@ -15,4 +15,4 @@ The leader sees only what the fronts let through, so a flooder's rare order can 
 
 **Tests.** `OrderQueueTest.aQuietTraderIsNotShedBesideHundredsOfFlooders` and `ThrottleTest.aQuietTraderGetsThroughBesideAnyNumberOfFlooders`. Both failed before, at 600 flooders.
 
-In the promise check's plan `flood`, seed 1, on 9 cores, the 21 bystanders who tried at most 31 times were refused once in 317 tries. On 5 cores the shard took only 7 orders from a typical flooder, and the eight who tried at most 20 times were refused 11 times in 111.
+In a tester's flood, seed 1, on 9 cores, the 21 bystanders who tried at most 31 times were refused once in 317 tries. On 5 cores the shard took only 7 orders from a typical flooder, and the eight who tried at most 20 times were refused 11 times in 111.

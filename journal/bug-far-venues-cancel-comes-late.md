@@ -1,6 +1,6 @@
 # On a far venue, the cancel before an expiry always came late
 
-**Found by** a model-run developer, who read the code for the cause of fills that the promise check had seen 0.3 to 0.7 s after an expiry on busy cores.
+**Found by** a model-run developer, who read the code for the cause of fills that the testers' checker had seen 0.3 to 0.7 s after an expiry on busy cores.
 
 **Cause.** Where a venue keeps no expiries, the cancel left 100 ms ahead, whatever the trip. On a venue 300 ms away, every such child outlived its order, with no fault at all.
 
@@ -8,7 +8,7 @@
 
 **Cost.** A child rests that much less on a far venue, or on one that a busy leader takes for far. A new leader takes a venue for near until it has timed four replies.
 
-**Other late fills.** The promise check's own cases were not traced. From the code:
+**Other late fills.** That checker's own cases were not traced. From the code:
 
 | Venue | Can a child fill late on busy cores? |
 |---|---|

@@ -1,6 +1,6 @@
 # A lost order traded again before the log had heard of the archive's gap
 
-**Found by** a developer, reading the code for [the 504 after lost archives](bug-504-for-good-after-lost-archives.md). It was reproduced in virtual time, not on real processes.
+**Found by** a model-run developer, reading the code for [the 504 after lost archives](bug-504-for-good-after-lost-archives.md). It was reproduced in virtual time, not on real processes.
 
 **How it showed.** Every archive was lost. A follower took the vouch, and was cut off for a second. The leader then copied past the gap, and took the repeat of a lost order as new.
 

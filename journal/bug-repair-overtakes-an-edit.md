@@ -1,6 +1,6 @@
 # A repair of the desk overtook an operator's change
 
-**Found by** a model-run tester's promise check, once, in the plan `repair`. The cause was then found by reading, and shown in a test.
+**Found by** a model-run tester's checker, once, in the plan `repair`. The cause was then found by reading, and shown in a test.
 
 **How it showed.** An operator's last word got 409, "has overtaken it".
 

@@ -14,7 +14,7 @@ Holding the recovery for an operator, with nothing stored, would have lasted onl
 
 **What stays, and why.** If no added router can reach them in that second, the restored routers see exactly what they would after a rightful restore of the whole cluster, which must go on with no operator.
 The venues then show the loss, so they start with the kill switch on and refuse the repeats of orders that they lack.
-A second developer checked this. Their disks, files and peers are also those of a cluster that never grew and only lost power. A mark of the retirement would have to outlast a restore of the whole machine.
+A second model-run developer checked this. Their disks, files and peers are also those of a cluster that never grew and only lost power. A mark of the retirement would have to outlast a restore of the whole machine.
 
 Once the sides meet, [both stop](bug-added-routers-undo-a-restore.md) and keep their data. That was tried on real processes, with three shards and the added routers frozen while the restored ones traded.
 The added side was then kept. It had its six orders and started with the kill switch on. Each side answered the other's repeats with 504, and nothing traded twice.

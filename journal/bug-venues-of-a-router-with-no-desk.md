@@ -1,6 +1,6 @@
 # A router with no desk went by its file's venues alone
 
-**Found by** a developer, writing the test that [the wait for every venue](waiting-for-every-venue.md) lacked.
+**Found by** a model-run developer, writing the test that [the wait for every venue](waiting-for-every-venue.md) lacked.
 
 **How it showed.** The folders that `init` made were restored with a file that lacked a venue. The desk opened without that venue's list, and a forgotten order traded again.
 A router on a folder with no `known-venues`, as 0.3.0 leaves it, started with no majority. Its pull reported no failure, and left out a venue that its file lacked.

@@ -154,8 +154,8 @@ The copies are not kept, so each change is given here.
 a `Holder` proxy before the first router, which holds every POST and passes all else, and then the second router. The control gets only the second.
 The times and the expected words are the same. It is as strict, and passed in one run.
 
-**The promise check.** All three changes follow from new rules, and are as strict.
-- In the story `pull`, `admin pull` with the operator's key must now fail and name `rescue.key`, as a verdict on promise 68. It is then run with `--key-file` and the last router's `rescue.key`, and judged as before.
+**The testers' checker.** All three changes follow from new rules, and are as strict.
+- In the story `pull`, `admin pull` with the operator's key must now fail and name `rescue.key`. It is then run with `--key-file` and the last router's `rescue.key`, and judged as before.
 - `watch` records no `kills` when health has no shards, since health then leaves them out. It would not see such a report that wrongly had some.
 - `stopped_for_loss` reads missing `kills` as none, and so goes on waiting.
 
@@ -202,7 +202,7 @@ An `ioc` child that its venue has read and then holds is now excused, and rightl
 - A venue near its message limit excuses a worse price, and so mostly hides a [known issue](stricter-audit.md#what-it-found).
 
 ### `price-passed-over`: size counts as taken once its child reaches the venue
-A model-run reviewer replayed `BaselineTest`'s seed 5, and found that the check was right and that `75c440da` hides a router bug: a partial fill of the desk's resting child shrinks the desk's own size at once (`Liquidity.resized`), but nothing marks it as taken, so until the feed shows the fill, it passes for other firms' free size. The order waited for a colleague to step aside from 377 such contracts on fir, kept no claim on alder, lost alder's size to a later order and ended unfilled with 4.95 s left, against rule 2 of issue 31. The changed check is only looser, since it also excuses a later order's child that arrives before the end and fills up to 2 s after it, so it should be reverted and the router fixed.
+A model-run reviewer replayed `BaselineTest`'s seed 5, and found that the check was right and that `75c440da` hides a router bug: a partial fill of the desk's resting child shrinks the desk's own size at once (`Liquidity.resized`), but nothing marks it as taken, so until the feed shows the fill, it passes for other firms' free size. The order waited for a colleague to step aside from 377 such contracts on fir, kept no claim on alder, lost alder's size to a later order and ended unfilled with 4.95 s left. The changed check is only looser, since it also excuses a later order's child that arrives before the end and fills up to 2 s after it, so it should be reverted and the router fixed.
 
 ### Tests changed with `a29fb336` and `b8967f77`
 A model-run developer who wrote neither read them. `CancelLogTest` asserts the same of a list of entries. `MixedBackupTest` now requires the answer for a lost order, and `Restore` takes that or "unknown":
@@ -222,7 +222,7 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 | `fill-after-expiry`, `Restore` | Each has lost an excuse. | Stricter. A `none` venue that is short of queries still excuses an overtaken cancel. |
 | The other tests that are no longer expected to fail | Tables, and more assertions. | Each keeps its old case and assertion. |
 | `RequestOrderTest`, `TombstoneTest`, `VenueMissingFromFileTest`, the fake fronts and adapters | Moved tests, new signatures and more cases. | As strict, or stricter. |
-| The promise check's `open_until` | A final update with `correctionsBefore` no longer dates the order's end. | Right: its `updatedAt` can be a correction's, and updates that carry corrections were already left out. |
+| `open_until`, in the testers' checker | A final update with `correctionsBefore` no longer dates the order's end. | Right: its `updatedAt` can be a correction's, and updates that carry corrections were already left out. |
 
 ### The price check was right about seed 8200585
 On real processes, a venue bid 0.82 for 444, with a quadratic fee of 0.0695 rounded to the nearest cent. An `ioc` sale of 83 with a limit of 0.8097 filled nothing, in both runs.

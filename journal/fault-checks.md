@@ -404,7 +404,7 @@ HTTP, raw FIX and WebSocket, and Chromium's WebDriver. Each was run once unless 
 On three separate machines, folders were copied with no `sync`, the routers were started, and all lost power seconds later. `identity` and `first-desk` were whole and all three
 came back ready, while an unsynced control file beside them was gone.
 
-## Two false alarms of the promise check
+## Two false alarms of the testers' checker
 
 **A list of open orders lacked an order** (four runs). Each order had filled 0.5 to 1.1 s before the list was asked for, and got a bust or a new price after it.
 The check takes a final order with no corrections to have been open until its `updatedAt`. A small update leaves out corrections that were sent before,

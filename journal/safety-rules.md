@@ -98,10 +98,10 @@ Where several tests fail, one is named.
 | 6c | A late acknowledgement reopens a cancelled child | yes | `LedgerTest.reportsInAnyOrderAndAnyNumberGiveOneResult` |
 | 6d | A contradiction does not halt the venue | yes | `RacesTest.race12…` |
 | 6e | A contradiction raises no alert | yes | `RacesTest.race12…` |
-| 6f | A fill past the limit goes unnoticed | yes | `LedgerTest.aFillPastTheLimitIsKeptAndHaltsTheVenueUntilAnOperatorLiftsIt` |
-| 6g | One execution reported in two ways goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfHaltsAVenueAndLosesNoFill` |
-| 6h | A fill after the end goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfHaltsAVenueAndLosesNoFill` |
-| 6i | An end below what was already reported goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfHaltsAVenueAndLosesNoFill` |
+| 6f | A fill past the limit goes unnoticed | yes | `LedgerTest.aFillPastTheLimitIsKeptAndQuarantinesTheVenueUntilAnOperatorLiftsIt` |
+| 6g | One execution reported in two ways goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfQuarantinesAVenueAndLosesNoFill` |
+| 6h | A fill after the end goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfQuarantinesAVenueAndLosesNoFill` |
+| 6i | An end below what was already reported goes unnoticed | **no** | `LedgerTest.eachWayOfContradictingItselfQuarantinesAVenueAndLosesNoFill` |
 | 6j | A child given up as lost stays so when its venue has it | **no** | `LedgerTest.aLostChildThatItsVenueHasAfterAllIsReservedAgain` |
 | 6k | An order is final before its fills have prices | yes | `LedgerTest.reportsInAnyOrderAndAnyNumberGiveOneResult` |
 | 7a | The ledger does not check the worst fill | yes | `LedgerTest.anIntentThatCouldOverfillOrBreakTheLimitIsRefused` |

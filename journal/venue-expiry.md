@@ -89,7 +89,7 @@ At `e182cd5f`, on a slower machine of 8 cores and seed 96003, one run of each pa
 
 ## One late fill, traced
 
-A run of the promise check's `sick-disks`, seed 8209, had a fill 0.16 s late with no fault in force. Its kept records show a resting child on a venue that keeps no expiries. The cancel was due 100 ms before the expiry, and reached the venue 192 ms after it.
+A run of a tester's `sick-disks`, seed 8209, had a fill 0.16 s late with no fault in force. Its kept records show a resting child on a venue that keeps no expiries. The cancel was due 100 ms before the expiry, and reached the venue 192 ms after it.
 That shard was slow just then, on a crowded machine: another child that was planned 341 ms before the expiry took 314 ms to be written, and its acknowledgement 0.1 s more to be booked. A cancel is committed before it leaves, so it shared that delay.
 Logging such cancels ahead of time would spare them the commit, but not a starved thread, and was not built. The manual says that such a child can fill late when its shard is slow.
 
