@@ -26,7 +26,7 @@ final class ChildCancels {
     /** The child's cancel has committed. */
     void cancel(ChildWatch watch) {
         watch.cancelCommitted = true;
-        if (!watch.equals(poller.watch(watch.venueOrder.childId())) || watch.ended) {
+        if (!watch.equals(poller.watch(watch.venueOrder.childId())) || !watch.awaitsCancel()) {
             return;
         }
         awaitContact = true;

@@ -29,6 +29,10 @@ final class ChildWatch extends Inquiry {
     long filled;
     boolean acknowledged;
     boolean ended;
+
+    /** The ledger has it as ended, but its venue has since shown it to be live, and has not ended it again. */
+    boolean liveAfterEnd;
+
     boolean cancelWanted;
     boolean cancelCommitted;
     /** Its cancel leaves with its next query, or once its venue tells of it. */
@@ -74,6 +78,11 @@ final class ChildWatch extends Inquiry {
     long lastQueryNs;
     int asked;
 
+    private long firstQueryAfterEnd = Long.MAX_VALUE;
+
+    /** If it has truly ended, it had by this time on its venue's clock. */
+    private long endedByMicros = Long.MAX_VALUE;
+
     ChildWatch(Order order, Child child, long nowNs) {
         super(order.terms(), child);
         this.order = order.number();
@@ -94,13 +103,33 @@ final class ChildWatch extends Inquiry {
         ended = child.state().ended();
     }
 
+    /** A query about it has just left. */
+    void queried() {
+        if (ended) {
+            firstQueryAfterEnd = Math.min(firstQueryAfterEnd, lastQueryId);
+        }
+    }
+
+    /**
+     * Takes in a report, and returns whether it shows the child live after its end. Reports overtake each other, and a
+     * status store may lag. So the first answer to a query sent after the end only dates that end, and it takes an answer
+     * that holds for a later time to contradict it.
+     */
+    boolean contradictsEnd(VenueReport.Found report) {
+        if (!ended || report.queryId() < firstQueryAfterEnd || !covers(report.queryId())) {
+            return false;
+        }
+        endedByMicros = Math.min(endedByMicros, report.atMicros());
+        return report.state() == ChildState.WORKING && report.asOfMicros() > endedByMicros;
+    }
+
     /** Resting, as far as we know, with nothing outstanding. It has no alarm then, even if it is waiting. */
     boolean quiet() {
         return acknowledged && !ended && !venueOrder.immediate() && !cancelWanted && !suspect;
     }
 
     boolean awaitsCancel() {
-        return cancelCommitted && !ended;
+        return cancelCommitted && (!ended || liveAfterEnd);
     }
 
     /** Whether more queries are unlikely to help soon. The one that can show it to be absent does not wait behind the others. */

@@ -83,7 +83,7 @@ public final class LiveInquiry extends SideInquiry {
     @Override
     void heard(VenueReport report) {
         Child child = held.get();
-        if (child == null || child.state().ended()) {
+        if (child == null || (child.state().ended() && !liveAfterEnd())) {
             end(Obstacle.NONE);
         } else if (report instanceof VenueReport.Found found && found.state() == ChildState.WORKING) {
             end(Obstacle.LIVE);
@@ -94,7 +94,7 @@ public final class LiveInquiry extends SideInquiry {
 
     /** An answer that is late, or from a status store that lags, may hold for a time before the venue had the child. */
     private void notFound(Child child, VenueReport.NotFound answer) {
-        boolean live = child.state() == ChildState.WORKING;
+        boolean live = lastSeenLive(child);
         long answerAgeMicros = poller.timing.venueMicros(time.nowNs()) - answer.asOfMicros();
         if (answerAgeMicros <= time.wallMicros() - (live ? child.acknowledgedAtMicros() : child.createdAtMicros())) {
             end(Obstacle.NONE);
@@ -103,15 +103,24 @@ public final class LiveInquiry extends SideInquiry {
         }
     }
 
+    private boolean liveAfterEnd() {
+        ChildWatch watch = poller.watch(venueOrder.childId());
+        return watch != null && watch.liveAfterEnd;
+    }
+
+    private boolean lastSeenLive(Child child) {
+        return child.state() == ChildState.WORKING || liveAfterEnd();
+    }
+
     private boolean outOfReach(Child child) {
         return poller.session() == null
-                && (child.state() == ChildState.WORKING
+                && (lastSeenLive(child)
                         ? time.nowNs() - poller.contactNs >= OUT_OF_REACH_NS
                         : poller.health.availability() == Availability.AWAY);
     }
 
     private Obstacle unanswered(Child child) {
-        if (child.state() == ChildState.WORKING) {
+        if (lastSeenLive(child)) {
             return Obstacle.LAST_SEEN_LIVE;
         }
         boolean young = time.wallMicros() - child.createdAtMicros() < LATE_ACKNOWLEDGEMENT_MICROS;

@@ -100,12 +100,29 @@ final class ReplyJudge {
         if (answer && !watch.acknowledged) {
             listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
         }
+        watch.liveAfterEnd &= !report.state().endedByVenue();
         poller.heard(watch, child, answer);
+        if (watch.contradictsEnd(report)) {
+            foundLive(watch, report);
+        }
         if (watch.fills.heard(report)) {
             poller.readOn(watch);
         }
         if (answer && watch.leftToExpire && !watch.ended) {
             watch.leftToExpire = false;
+            logCancel(watch);
+        }
+    }
+
+    /** The ledger keeps the end and its total, since either word may be the wrong one. A new leader finds this out afresh. */
+    private void foundLive(ChildWatch watch, VenueReport.Found answer) {
+        listener.untrustworthy(
+                venue,
+                answer.childId(),
+                "answered that it is live, with " + answer.filled() + " filled, after it had ended with "
+                        + watch.filled);
+        if (!watch.liveAfterEnd) {
+            watch.liveAfterEnd = true;
             logCancel(watch);
         }
     }
