@@ -6,7 +6,7 @@
 
 **Fix.** What the usual trip to the venue takes beyond 25 ms is added, up to a second in all. `DistantCancels` looks for such children every 25 ms. The cancel at 100 ms remains behind it.
 
-**Cost.** A child rests that much less on a far venue, or on one that a busy leader takes for far. A new leader takes a venue for near until it has timed four replies.
+**Cost.** A child rests that much less on a far venue, or on one that a busy leader takes for far. A new leader takes a venue for near until [its first timed reply](bug-new-leader-takes-far-venue-for-near.md).
 
 **Other late fills.** That checker's own cases were not traced. From the code:
 

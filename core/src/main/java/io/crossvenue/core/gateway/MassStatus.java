@@ -98,6 +98,7 @@ public final class MassStatus {
             return;
         }
         stopAsking();
+        poller.timing.paged(time.nowNs() - askedNs);
         pageTimeNs = Math.min(time.nowNs() - askedNs, PAGE_TIME_MAX_NS);
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
         poller.resting.listGoesOn(reading.urgent());

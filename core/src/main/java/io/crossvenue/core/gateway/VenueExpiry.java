@@ -105,7 +105,7 @@ public final class VenueExpiry {
     }
 
     public long cancelAheadMicros() {
-        long furtherMicros = timing.usualRoundTripNs() / 2 / 1_000 - NEAR_TRIP_MICROS;
+        long furtherMicros = timing.cautiousRoundTripNs() / 2 / 1_000 - NEAR_TRIP_MICROS;
         return Math.min(CANCEL_AHEAD_MICROS + Math.max(0, furtherMicros), CANCEL_AHEAD_MAX_MICROS);
     }
 

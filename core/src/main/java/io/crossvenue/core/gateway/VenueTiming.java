@@ -24,6 +24,7 @@ public final class VenueTiming {
     private long slowTripEndedNs;
     private long lastTripNs;
     private long bestTripNs = Long.MAX_VALUE;
+    private long bestPageNs = Long.MAX_VALUE;
     private long lastTripEndedNs;
     private long statusLagNs;
     private long offsetMicros = Long.MIN_VALUE;
@@ -37,6 +38,17 @@ public final class VenueTiming {
     /** The 90th percentile, unless that is so far above the median that it measures held-up replies, not the trip. */
     public long usualRoundTripNs() {
         return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
+    }
+
+    /** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
+    long cautiousRoundTripNs() {
+        long quickestNs = Math.min(bestTripNs, bestPageNs);
+        return Math.max(usualRoundTripNs(), quickestNs == Long.MAX_VALUE ? 0 : quickestNs);
+    }
+
+    /** A page may be slow for its size, so it is not counted among the trips. It is often a new leader's only reply. */
+    void paged(long tookNs) {
+        bestPageNs = Math.min(bestPageNs, tookNs);
     }
 
     /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */

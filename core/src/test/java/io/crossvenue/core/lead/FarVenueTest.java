@@ -14,11 +14,13 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A's round trip is 400 ms, and it is cheaper than B. */
 class FarVenueTest {
@@ -146,6 +148,36 @@ class FarVenueTest {
         shard.waitMillis(60_000);
 
         assertThat(shard.a.queries).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLeadersFirstReplyIsEnoughToCancelInTime(boolean isList) {
+        shard.a.guarantees = Guarantees.ALL.withExpiry(0);
+        for (int i = 0; i < 3; i++) {
+            shard.submit(TestOrders.on("A", expiringIn(2_000)));
+            if (isList) {
+                shard.a.reports(ChildState.WORKING, 0);
+            }
+        }
+        if (isList) {
+            shard.newLeader();
+            shard.waitMillis(400);
+            shard.a.lists(
+                    shard.a.orders.stream()
+                            .map(child -> new ListedChild(child.childId(), "C.A", BUY, true, false, 0))
+                            .toList(),
+                    0,
+                    0);
+        } else {
+            shard.waitMillis(400);
+            shard.a.orders.forEach(child -> shard.a.tells(child.childId(), ChildState.WORKING));
+        }
+
+        shard.waitMillis(1_300);
+        assertThat(shard.a.cancels).isEmpty();
+        shard.waitMillis(100);
+        assertThat(shard.a.cancels).hasSize(3);
     }
 
     private void learnTheTrip() {
