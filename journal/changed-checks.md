@@ -284,3 +284,12 @@ The replacement took its number back after the 10 s that 0.3.0's manual already 
 A correction should change only who counts as a voter, and only once an erased machine with that number has been admitted. It should end when the router takes its number back,
 and at the latest 10 s after the last of these: the other machine's end, the router's own start or resumption, and its regaining a link to a running peer.
 It must not last until the router is ready, which would excuse one that never takes its number back. With a wait of 20 s in `SeatContest`, the seed must still fail.
+
+**Done,** in `Displacement`, which only `FaultRecord.voters` heeds. Such a router neither votes nor helps another to recover, and no `fault` line is written for it. A visitor counts as admitted
+once it has an identity and a peer's disk gives it the number. A link counts as regained only if the router had none to any running peer. `DisplacementTest` has the bounds.
+
+| Seed 10010724 at `546a3aed` | Shards 0 and 1 have no majority until | Verdict |
+|---|--:|---|
+| As it was | 9.76 s | `late-final`, 12 orders |
+| With the correction, and the same fingerprint | 19.17 s | Every promise held |
+| With the correction, and `VACANCY_NS` at 20 s | 19.17 s | `late-final`, 12 orders |

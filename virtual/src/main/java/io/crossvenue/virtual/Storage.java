@@ -1,5 +1,7 @@
 package io.crossvenue.virtual;
 
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +48,17 @@ public final class Storage {
 
     public List<Path> files() {
         return List.copyOf(files.keySet());
+    }
+
+    /** What a small file holds, or nothing if there is none. No process notices the read. */
+    public String textOf(Path file) {
+        Content content = files.get(file);
+        if (content == null) {
+            return "";
+        }
+        ByteBuffer bytes = ByteBuffer.allocate(Math.toIntExact(content.size()));
+        content.read(bytes, 0);
+        return new String(bytes.array(), StandardCharsets.UTF_8);
     }
 
     public Image copy() {

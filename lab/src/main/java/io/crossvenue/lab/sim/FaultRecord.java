@@ -28,7 +28,7 @@ import java.util.stream.Stream;
  *   <li>{@code fault}: a fault of a router's process, disk, clock or links began or ended, or a shard was handed over or
  *       moved.
  *   <li>{@code noMajority}, {@code slowClocks}: {@code shard, from}. Until now, the shard had no majority that was sound
- *       and linked; or it had a slow clock, and no majority of right ones.
+ *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
  *   <li>{@code killSwitch}: an operator began to turn one on.
@@ -43,6 +43,7 @@ final class FaultRecord {
     private final List<ObjectNode> lines = new ArrayList<>();
     private final Map<Spell, Long> spellsSince = new LinkedHashMap<>();
     private List<Object> state = List.of();
+    private List<SimRouter> displaced = List.of();
     private final Map<SimRouter, Integer> lossesSeen = new LinkedHashMap<>();
     private final Set<Replica> mustRecover = new HashSet<>();
     private final Set<Replica> couldRecover = new HashSet<>();
@@ -71,11 +72,17 @@ final class FaultRecord {
             return;
         }
         List<Object> newState = state();
-        if (!newState.equals(state)) {
-            if (!state.isEmpty()) {
+        List<SimRouter> newDisplaced = cluster.displacements.stream()
+                .filter(displacement -> displacement.holdsAt(now))
+                .map(displacement -> displacement.router)
+                .toList();
+        boolean changed = !newState.equals(state);
+        if (changed || !newDisplaced.equals(displaced)) {
+            if (changed && !state.isEmpty()) {
                 line("fault", lookedAt);
             }
             state = newState;
+            displaced = newDisplaced;
             noteWhoMustRecover(now);
             noteSlowClocks();
             for (int shard = 0; shard < cluster.membership().shards(); shard++) {
@@ -153,9 +160,9 @@ final class FaultRecord {
     /** One that has lost its witness or its disk needs a majority of others that have not, or else all of the others. */
     private List<Machine> voters(int shard, List<SimRouter> replicas) {
         List<Machine> voters = new ArrayList<>();
-        for (SimRouter router : replicas.stream().filter(FaultRecord::isSound).toList()) {
+        for (SimRouter router : replicas.stream().filter(this::takesPart).toList()) {
             List<SimRouter> heard = replicas.stream()
-                    .filter(other -> isSound(other) && other.machine().linkedTo(router.machine()))
+                    .filter(other -> takesPart(other) && other.machine().linkedTo(router.machine()))
                     .toList();
             long working = heard.stream()
                     .filter(other -> !mustRecover.contains(new Replica(shard, other)))
@@ -169,6 +176,10 @@ final class FaultRecord {
             }
         }
         return voters;
+    }
+
+    private boolean takesPart(SimRouter router) {
+        return isSound(router) && !displaced.contains(router);
     }
 
     /** Whether one of them could lead: it reaches every venue, and a majority. */
@@ -196,9 +207,7 @@ final class FaultRecord {
     }
 
     private static boolean isSound(SimRouter router) {
-        return router.running() != null
-                && !isPaused(router)
-                && !router.machine().disk().impaired();
+        return router.awake() && !router.machine().disk().impaired();
     }
 
     private static long skewMicros(SimRouter router) {

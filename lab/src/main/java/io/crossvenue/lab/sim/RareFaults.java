@@ -114,6 +114,7 @@ final class RareFaults {
             boolean erased = random.nextInt(3) == 0;
             if (erased) {
                 old.tamper(Storage::erase);
+                cluster.displacements.add(new Displacement(router, old, cluster.routers));
             }
             Runnable gone = erased ? router.contest() : () -> {};
             world.schedule(backInNs, () -> visit(Upheaval.OLD_MACHINE_BACK, old, gone));

@@ -38,6 +38,9 @@ final class SimCluster implements Timetable.Stage {
     private static final Path WITNESSES = Path.of("/witnesses");
 
     final List<SimRouter> routers = new ArrayList<>();
+    /** One for each erased machine that may come back under a router's number. */
+    final List<Displacement> displacements = new ArrayList<>();
+
     final SimVenues venues;
     final Growth growth;
 

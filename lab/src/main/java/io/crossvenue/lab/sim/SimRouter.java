@@ -95,6 +95,21 @@ final class SimRouter {
         return machine.disk().files().contains(DATA.resolve("identity"));
     }
 
+    /** Whether its disk says that this machine is the latest to have taken that router's number. */
+    boolean hasAdmitted(int router, Machine holder) {
+        return machine.disk()
+                .textOf(DATA.resolve("identity"))
+                .lines()
+                .anyMatch(line -> line.startsWith("replaced router " + router + ":")
+                        && line.contains(" at " + holder.name() + ":"));
+    }
+
+    /** Running, and not paused. */
+    boolean awake() {
+        Incarnation now = running();
+        return now != null && !now.host.paused();
+    }
+
     /** Whether its file or its placement has that router. */
     boolean knows(int router) {
         Incarnation now = running();
