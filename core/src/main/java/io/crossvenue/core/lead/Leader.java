@@ -377,6 +377,9 @@ public final class Leader {
             }
         }
         restingOrders.follow(order);
+        if (order.terms().immediate()) {
+            routing.scheduler.inherit(order);
+        }
         if (order.terms().immediate() || (inheritedMany && inheritedUrgent.size() < INHERITED_MANY)) {
             inheritedUrgent.add(order.number());
         }

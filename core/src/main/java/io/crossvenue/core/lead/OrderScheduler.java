@@ -28,7 +28,15 @@ final class OrderScheduler {
     }
 
     OrderWork workOf(Order open) {
-        return works.computeIfAbsent(open.number(), number -> new OrderWork(open, proposals.atMicros(), time.nowNs()));
+        return works.computeIfAbsent(open.number(), number -> {
+            long nowMicros = proposals.atMicros();
+            return new OrderWork(open, nowMicros, nowMicros, time.nowNs());
+        });
+    }
+
+    /** While the clocks disagree, the faster one gives the age of an earlier leader's order, as it does its expiry. */
+    void inherit(Order immediate) {
+        works.put(immediate.number(), new OrderWork(immediate, time.wallMicros(), time.latestMicros(), time.nowNs()));
     }
 
     @Nullable

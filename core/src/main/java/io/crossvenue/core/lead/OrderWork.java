@@ -68,12 +68,14 @@ final class OrderWork {
 
     private final long stopsSendingNs;
 
-    OrderWork(Order order, long wallMicros, long nowNs) {
+    /** The time now is between the two that are given. */
+    OrderWork(Order order, long wallMicros, long latestMicros, long nowNs) {
         if (order.unanswered()) {
             order.unsettledChildren().forEach(child -> unanswered.add(child.id()));
         }
         // If wrong clocks dated it in the future, it may be of any age, and must not begin its time again.
-        stopsSendingNs = nowNs + workForNs(order.terms()) - Math.abs(wallMicros - order.createdAtMicros()) * 1_000;
+        long ageMicros = Math.max(order.createdAtMicros() - wallMicros, latestMicros - order.createdAtMicros());
+        stopsSendingNs = nowNs + workForNs(order.terms()) - ageMicros * 1_000;
     }
 
     /** How long a new immediate order may send children. A standing order always has as long before it. */

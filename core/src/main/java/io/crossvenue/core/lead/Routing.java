@@ -48,7 +48,7 @@ final class Routing {
 
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final OrderScheduler scheduler;
+    final OrderScheduler scheduler;
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
     private final Holds holds;

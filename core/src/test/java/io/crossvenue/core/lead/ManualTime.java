@@ -14,6 +14,9 @@ final class ManualTime implements Time {
     private SlicedJobs jobs = new SlicedJobs(this);
     private long nowNs;
     long skewMicros;
+    /** How far the fastest clock is ahead of the shard's time, while no agreed time is known. */
+    long doubtMicros;
+
     int alarmsSet;
 
     @Override
@@ -24,6 +27,11 @@ final class ManualTime implements Time {
     @Override
     public long wallMicros() {
         return trueMicros() + skewMicros;
+    }
+
+    @Override
+    public long latestMicros() {
+        return wallMicros() + doubtMicros;
     }
 
     long trueMicros() {

@@ -96,6 +96,31 @@ class TradersChoiceTest {
     }
 
     @Test
+    void oneSlowClockAfterARestartDoesNotGiveAnOrderMoreTime() {
+        long order = buyFor(1_000);
+        shard.waitMillis(900);
+        shard.time.skewMicros = -800_000;
+        shard.time.doubtMicros = 800_000;
+        shard.newLeader();
+        shard.waitMillis(99);
+        assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+
+        shard.waitMillis(1);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void aNewOrderHasAllItsTimeWhileTheClocksDisagree() {
+        shard.time.doubtMicros = 7_000_000;
+        long order = buyFor(1_000);
+
+        shard.waitMillis(999);
+
+        assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+    }
+
+    @Test
     void aGivenTimeIsSpentWaitingForSizeEvenUnderANewLeader() {
         long order = buyFor(3_000);
         shard.waitMillis(1_000);
