@@ -70,7 +70,9 @@ Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. The other two 
 | 9300573 | The order ended while an earlier order's second child was on its way, and that child failed too. | The check was right, and [the router is mended](bug-no-wait-for-a-second-try.md). |
 | 9300686 | An order of 1,000 ms sent 77 to the cheapest venue, which lost the child. That venue's status lags by 1,500 ms, so until then a lost child and a lost report of its fill look the same. To send the 77 elsewhere might have overfilled. | The check was wrong. Such a child now counts as filled at its own price, so the choice of its venue is still judged, and any other size left unfilled is still a loss. |
 
-## One that is open
+## Three in which the router was wrong
 
-Campaign seed 10007866 at `d32b1af9` fails `late-final`: an `ioc` order ended 3.4 s after its time. A `deadline` venue lost two of its children, and each was settled only after 4.1 s.
-The likely cause, not confirmed, is the child's last time of entry, which allows twice the p99 of a commit: the shard had just had no majority for 1.9 s. Nothing was changed for it, and at `4b08e339` the seed takes another course.
+| Seeds | Violation | Cause |
+|---|---|---|
+| 10007866 at `d32b1af9`, 11000595 and 11002230 at `6025e571` | `late-final` | [One stall lengthened the deadlines of later children](bug-one-stall-lengthens-deadlines.md). |
+| 11000110 at `6025e571` | `fill-after-expiry` | [One slow clock gave an inherited order more time](bug-slow-clock-extends-time-to-work.md). |

@@ -4,7 +4,7 @@ import java.util.Arrays;
 
 /** The spread of the last few hundred samples of a delay. */
 public final class Quantiles {
-    private static final int SAMPLES = 256;
+    static final int SAMPLES = 256;
     private static final int SORT_EVERY = 32;
     private static final int ENOUGH = 4;
 

@@ -18,6 +18,9 @@ public final class VenueTiming {
     private static final long TRIPS_BIND_NS = 60_000 * Time.MILLIS;
 
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
+    /** It forgets late, since queries may be quick on a venue whose orders are all slow. */
+    private final Stalls stalls = new Stalls(Quantiles.SAMPLES);
+
     final RecentTrips recent = new RecentTrips();
     private int slowTrips;
     private long leastSlowNs;
@@ -49,6 +52,11 @@ public final class VenueTiming {
     /** A page may be slow for its size, so it is not counted among the trips. It is often a new leader's only reply. */
     void paged(long tookNs) {
         bestPageNs = Math.min(bestPageNs, tookNs);
+    }
+
+    /** The 90th percentile, unless one stall has set it. */
+    long lastingRoundTripNs() {
+        return stalls.discounted(roundTrips.at(0.9));
     }
 
     /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */
@@ -108,6 +116,7 @@ public final class VenueTiming {
     /** Old trips are dropped, since a {@code deadline} venue would refuse every child long before new ones outweighed them. */
     void noticeSlowness(long sentNs, long nowNs) {
         long ns = nowNs - sentNs;
+        stalls.add(ns, nowNs);
         if (ns <= roundTrips.at(0.9) * 5 / 4) {
             slowTrips = 0;
         } else if (slowTrips == 0 || sentNs - slowTripEndedNs >= 0) {

@@ -5,7 +5,6 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.gateway.Quantiles;
 import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.market.Book;
@@ -60,7 +59,7 @@ final class Routing {
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final BooleanSupplier deskCaughtUp;
-    private final Quantiles commits = new Quantiles(5 * Time.MILLIS);
+    private final CommitTiming commits = new CommitTiming();
 
     Routing(
             Proposals proposals,
@@ -100,7 +99,7 @@ final class Routing {
     }
 
     void committed(long tookNs) {
-        commits.add(tookNs);
+        commits.committed(tookNs, time.nowNs());
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -397,7 +396,7 @@ final class Routing {
         }
         Gateway gateway = liquidity.gateway(book);
         long sendForNs = work.sendForNs(order.terms(), time.nowNs());
-        VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs, 2 * commits.at(0.99));
+        VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs, commits.allowedNs());
         if (end == null) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
             return null;
