@@ -8,6 +8,6 @@
 
 **Fix.** A cancel that finds its order that way first keeps out any new order with the name, as it does for a refused one.
 
-**Cost.** One commit for such a cancel. It goes on [if that fails](bug-cancel-waits-for-a-tombstone.md). Replacements and status requests [now do the same](bug-siblings-of-a-cancels-name.md).
+**Cost.** One commit for such a cancel. It goes on [if that fails](bug-cancel-waits-for-a-tombstone.md). Replacements [now do the same, and status requests do not](bug-siblings-of-a-cancels-name.md).
 
 **Test.** `RefusedNameTest.norIfItWasThatOfACancelWhichSucceeded`. On real processes the held order entered before the fix and not after it, in one run each.

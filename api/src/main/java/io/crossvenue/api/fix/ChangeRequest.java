@@ -75,7 +75,13 @@ record ChangeRequest(
                 .change(
                         () -> sessionContext.finder().findOrKeepOut(subject, origin()),
                         origin().resent(),
-                        order -> sessionContext.onceNameIsFree(subject, order, () -> found.accept(order)),
+                        order -> {
+                            if (subject.isNamedByItsCancel(order)) {
+                                sessionContext.afterTradersTick(() -> found.accept(order));
+                            } else {
+                                found.accept(order);
+                            }
+                        },
                         (refusal, inDoubt) -> sessionContext.afterTradersTick(() -> refused.accept(refusal)));
     }
 

@@ -49,23 +49,32 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
         return firstOf(steps);
     }
 
-    /** The order that a cancel with this ClOrdID ended. The name may since have gone to a refused change, or to a held-up order. */
+    /**
+     * The order that a cancel with this ClOrdID ended. The name may since have gone to a refused change, or to a held-up order.
+     * A status request keeps none out: engines poll by this name, and would use up the tombstones that their replays need.
+     */
     private CompletableFuture<Order> cancelledBy(OrderKey key, Origin origin) {
-        return front.order(trader, new OrderRef.ByKey(key.ofCancel(key.clientOrderId())))
-                .thenCompose(old -> firstOf(List.of(
-                        () -> tryToKeepOut(new OrderRef.ByKey(key), origin),
-                        () -> refusedNames.find(key).handle((name, failure) -> {
-                            if (failure == null && !isNameOf(old, name.order())) {
-                                throw ambiguous(name);
-                            }
-                            return old;
-                        }))));
+        return endedBy(key, key.clientOrderId())
+                .thenCompose(old -> orElse(
+                        origin.type().equals("H") ? notFound() : tryToKeepOut(new OrderRef.ByKey(key), origin),
+                        () -> unlessRefusedForAnother(key, old)));
     }
 
-    private static boolean isNameOf(Order order, OrderRef ref) {
-        return ref instanceof OrderRef.ByKey byKey
-                ? order.keys().contains(byKey.key())
-                : ref.equals(new OrderRef.ById(order.id()));
+    private CompletableFuture<Order> endedBy(OrderKey key, String cancelId) {
+        return front.order(trader, new OrderRef.ByKey(key.ofCancel(cancelId)));
+    }
+
+    private CompletableFuture<Order> unlessRefusedForAnother(OrderKey key, Order old) {
+        return refusedNames
+                .find(key)
+                .thenCompose(name -> front.order(trader, name.order())
+                        .thenApply(other -> other.id().equals(old.id()) ? null : name))
+                .handle((name, failure) -> {
+                    if (name != null) {
+                        throw ambiguous(name);
+                    }
+                    return old;
+                });
     }
 
     /**
@@ -94,11 +103,10 @@ record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
                                 () -> CompletableFuture.failedFuture(failure))));
     }
 
-    /** That copy may have come while the refused name still served. */
+    /** A resent cancel, or one that a status request names, may have taken effect while the refused name still served. */
     private CompletableFuture<Order> cancelledByAnEarlierCopy(OrderKey key, Origin origin) {
-        return origin.type().equals("F") && origin.resent()
-                ? front.order(trader, new OrderRef.ByKey(key.ofCancel(origin.id())))
-                : notFound();
+        boolean namesACancel = origin.type().equals("H") || (origin.type().equals("F") && origin.resent());
+        return namesACancel ? endedBy(key, origin.id()) : notFound();
     }
 
     private static String describe(OrderRef order) {

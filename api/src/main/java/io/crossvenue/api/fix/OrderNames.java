@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class OrderNames {
     static final int REFUSED_MAX = 1_000;
 
+    /** How many messages back a name is traced in a replay. A busy quoter's chain may never break, and would be replayed whole. */
+    static final int CHAIN_MAX = 100;
+
     private final OrderFinder finder;
     private final ReportedOrders reportedOrders;
     private final AcceptorSession session;
@@ -28,7 +31,7 @@ final class OrderNames {
     private final Set<OrderRef> refused = new LinkedHashSet<>();
 
     /** @param since the number of the first message that a replay needs in order to trace the name again */
-    record Given(CompletableFuture<Subject> subject, long since) {}
+    record Given(CompletableFuture<Subject> subject, long since, long sequence) {}
 
     OrderNames(OrderFinder finder, ReportedOrders reportedOrders, AcceptorSession session) {
         this.session = session;
@@ -38,7 +41,7 @@ final class OrderNames {
 
     static Given ofNewOrder(OrderKey key, long sequence) {
         OrderRef ref = new OrderRef.ByKey(key);
-        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), sequence);
+        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), sequence, sequence);
     }
 
     /** For the message with this number. It never fails, and asks the cluster only about a name that the session does not know. */
@@ -46,13 +49,15 @@ final class OrderNames {
         ReportedOrder known = reportedOrders.get(ref);
         if (known != null) {
             Subject subject = new Subject(ref, new OrderRef.ByKey(known.order().key()), true);
-            return new Given(CompletableFuture.completedFuture(subject), sequence);
+            return new Given(CompletableFuture.completedFuture(subject), sequence, sequence);
         }
         Given earlier = given.get(ref);
         return earlier == null
-                ? new Given(finder.trace(ref), sequence)
+                ? new Given(finder.trace(ref), sequence, sequence)
                 : new Given(
-                        earlier.subject.thenApply(subject -> subject.namedAs(ref)), Math.min(earlier.since, sequence));
+                        earlier.subject.thenApply(subject -> subject.namedAs(ref)),
+                        Math.min(Math.max(earlier.since, earlier.sequence - CHAIN_MAX), sequence),
+                        sequence);
     }
 
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */

@@ -80,13 +80,4 @@ record SessionContext(
         SessionTasks tasks = calls.tasks();
         tasks.later(tasks.session().traderClock().tickMicros() * 1_000, answer);
     }
-
-    /** An order that was found by its cancel's ClOrdID has left a tombstone with that name too. */
-    void onceNameIsFree(Subject subject, Order found, Runnable answer) {
-        if (subject.isNamedByItsCancel(found)) {
-            afterTradersTick(answer);
-        } else {
-            answer.run();
-        }
-    }
 }

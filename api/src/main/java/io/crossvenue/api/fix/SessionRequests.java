@@ -62,7 +62,7 @@ final class SessionRequests {
     Runnable passOver(OrderKey own, OrderTarget target, long sequence) {
         Given about = trace(target, sequence);
         names.give(own, about).run();
-        return lapse(own, about, sequence);
+        return lapse(own, about);
     }
 
     /** Throws a {@link Refusal}, having done nothing, for a name that no order could have. */
@@ -124,7 +124,7 @@ final class SessionRequests {
                 about.subject(),
                 noted(
                         replace,
-                        nameChange(own, about, replace.origin().sequence()),
+                        nameChange(own, about),
                         (subject, turn) -> timed.thenAccept(
                                 date -> tasks.run(new Replacement(change, replace, date, subject, turn)::start))));
     }
@@ -135,7 +135,7 @@ final class SessionRequests {
         LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about.subject(), change::meantAnother);
         cancels.add(unanswered);
         OrderKey own = sessionContext.ownKey(cancel);
-        Runnable named = nameChange(own, about, cancel.origin().sequence());
+        Runnable named = nameChange(own, about);
         Runnable answered = () -> {
             named.run();
             cancels.remove(unanswered);
@@ -150,9 +150,9 @@ final class SessionRequests {
     }
 
     /** Returns the task to run once the cancel or replacement has been answered. */
-    private Runnable nameChange(OrderKey own, Given about, long sequence) {
+    private Runnable nameChange(OrderKey own, Given about) {
         Runnable answered = names.give(own, about);
-        Runnable lapse = lapse(own, about, sequence);
+        Runnable lapse = lapse(own, about);
         return () -> {
             answered.run();
             lapse.run();
@@ -160,8 +160,9 @@ final class SessionRequests {
     }
 
     /** For as long as a change may be replayed or named, so must the requests through which its order was traced. */
-    private Runnable lapse(OrderKey own, Given about, long sequence) {
-        Runnable gone = about.since() < sequence ? sessionContext.checkpoints().stayBefore(about.since()) : () -> {};
+    private Runnable lapse(OrderKey own, Given about) {
+        Runnable gone =
+                about.since() < about.sequence() ? sessionContext.checkpoints().stayBefore(about.since()) : () -> {};
         return () -> names.expireOnceRead(own, about, gone);
     }
 

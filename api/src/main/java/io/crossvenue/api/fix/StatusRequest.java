@@ -25,7 +25,12 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                 .calls()
                 .call(
                         () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
-                        order -> sessionContext.onceNameIsFree(subject, order, () -> tell(request, order, stepAside)),
+                        order -> sessionContext.answer(order, stepAside, reported -> {
+                            sessionContext
+                                    .answers()
+                                    .status(reported, request.origin().id(), reference(request));
+                            done.run();
+                        }),
                         refusal -> sessionContext.afterTradersTick(() -> {
                             if (ClusterRequests.passing(refusal)) {
                                 sessionContext
@@ -40,13 +45,6 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                             }
                             done.run();
                         }));
-    }
-
-    private void tell(ApplicationRequest.Status request, Order order, Runnable stepAside) {
-        sessionContext.answer(order, stepAside, reported -> {
-            sessionContext.answers().status(reported, request.origin().id(), reference(request));
-            done.run();
-        });
     }
 
     /** Every open order, then the others that were entered in the last 24 hours. */

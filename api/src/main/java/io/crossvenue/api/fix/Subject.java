@@ -16,6 +16,7 @@ record Subject(OrderRef named, OrderRef root, boolean traced, boolean sentHere) 
         this(named, root, traced, false);
     }
 
+    /** If so, a tombstone may have been set for a new order with that ClOrdID. */
     boolean isNamedByItsCancel(Order order) {
         return root instanceof OrderRef.ByKey byKey
                 && byKey.key().clientOrderId().equals(order.timeline().cancelId());

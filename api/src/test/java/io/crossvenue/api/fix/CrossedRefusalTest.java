@@ -68,6 +68,20 @@ class CrossedRefusalTest extends OneOrderFixture {
         assertThat(logOnAgain()).isGreaterThan(sent.get(1).number());
     }
 
+    @Test
+    void aChainThatNeverBreaksIsNotReplayedWhole() {
+        for (int n = 1; n <= 4 * OrderNames.CHAIN_MAX; n++) {
+            int before = alice.all.size();
+            refuse("g" + n, "g" + (n - 1));
+            readThrough(before);
+            if (n % 20 == 0) {
+                bench.pass(1);
+            }
+        }
+
+        assertThat(logOnAgain()).isGreaterThan(sent.get(OrderNames.CHAIN_MAX).number());
+    }
+
     private void refuse(String id, String order) {
         send("G", replace(id, "41=" + order, 500).replace("54=1", "54=2"));
     }
