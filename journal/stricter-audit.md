@@ -70,9 +70,15 @@ Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. The other two 
 | 9300573 | The order ended while an earlier order's second child was on its way, and that child failed too. | The check was right, and [the router is mended](bug-no-wait-for-a-second-try.md). |
 | 9300686 | An order of 1,000 ms sent 77 to the cheapest venue, which lost the child. That venue's status lags by 1,500 ms, so until then a lost child and a lost report of its fill look the same. To send the 77 elsewhere might have overfilled. | The check was wrong. Such a child now counts as filled at its own price, so the choice of its venue is still judged, and any other size left unfilled is still a loss. |
 
-## Three in which the router was wrong
+## Four in which the router was wrong
 
 | Seeds | Violation | Cause |
 |---|---|---|
 | 10007866 at `d32b1af9`, 11000595 and 11002230 at `6025e571` | `late-final` | [One stall lengthened the deadlines of later children](bug-one-stall-lengthens-deadlines.md). |
 | 11000110 at `6025e571` | `fill-after-expiry` | [One slow clock gave an inherited order more time](bug-slow-clock-extends-time-to-work.md). |
+
+## One in which the simulated operator stops too early
+
+Seed 11005270 fails `not-recovered` at `6025e571` and at `eaf23333`, and still does. An operator vouched for a recovery without router 0, and emptied its folder. Another fault then put back a disk from before the vouch.
+The router refuses that folder, as it must, and its status says to start it on an empty one. But `Vouch` reads that status only for a router that it brought back with its folder, so nobody obeys.
+The mend is to go on reading it after any vouch. That changes the course of other seeds, and there was no time to check them, so nothing was changed.
