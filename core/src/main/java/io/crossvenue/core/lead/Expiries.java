@@ -159,12 +159,16 @@ final class Expiries {
 
     /** Orders by their time, with one timer for all, which starts a job. */
     private final class Timetable {
+        /** An alarm that would be later than this was set before the clock stepped forward. */
+        private static final long SLIP_NS = 50 * Time.MILLIS;
+
         final NavigableSet<Due> queue = new TreeSet<>();
         final PacedJobs jobs;
         private final LongSupplier clock;
         private final BooleanSupplier step;
         private Time.Alarm alarm = Time.Alarm.NONE;
         private long alarmMicros = Long.MAX_VALUE;
+        private long alarmNs;
         boolean working;
 
         Timetable(PacedJobs jobs, LongSupplier clock, BooleanSupplier step) {
@@ -183,11 +187,17 @@ final class Expiries {
         }
 
         void wake() {
-            if (!working && !queue.isEmpty() && queue.first().atMicros < alarmMicros) {
-                alarmMicros = queue.first().atMicros;
+            if (working || queue.isEmpty()) {
+                return;
+            }
+            long firstMicros = queue.first().atMicros;
+            long waitNs = Math.max(0, Math.min(STEP_MICROS, firstMicros - clock.getAsLong())) * 1_000;
+            long dueNs = time.nowNs() + waitNs;
+            if (firstMicros < alarmMicros || alarmNs - dueNs > SLIP_NS) {
+                alarmMicros = firstMicros;
+                alarmNs = dueNs;
                 alarm.cancel();
-                alarm = time.after(
-                        Math.max(0, Math.min(STEP_MICROS, alarmMicros - clock.getAsLong())) * 1_000, this::work);
+                alarm = time.after(waitNs, this::work);
             }
         }
 

@@ -1,6 +1,6 @@
 package io.crossvenue.core.lead;
 
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.ChildState;
@@ -9,14 +9,11 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ClockStepTest {
     private final TestShard shard = new TestShard(Finality.ORDERED);
 
     @Test
-    @ExpectedToFail(value = "the timer of expiries is not set again", withExceptions = MultipleFailuresError.class)
     void anOrderExpiresInTimeAfterSlowClocksAreSetRight() {
         shard.a.shows(true, 4_000, 10);
         shard.b.shows(true, 4_900, 10);
@@ -28,7 +25,7 @@ class ClockStepTest {
 
         shard.waitMillis(2_100);
 
-        assertSoftly(softly -> softly.assertThat(shard.order(order).stop()).isNotNull());
+        assertThat(shard.order(order).stop()).isNotNull();
     }
 
     private long restForTwoSeconds() {
