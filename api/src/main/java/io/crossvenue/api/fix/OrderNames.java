@@ -5,8 +5,11 @@ import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class OrderNames {
     static final int REFUSED_MAX = 1_000;
 
-    /** How many messages back a name is traced in a replay. A busy quoter's chain may never break, and would be replayed whole. */
+    /** Through how many requests a name is traced in a replay. A busy quoter's chain may never break, and would be replayed whole. */
     static final int CHAIN_MAX = 100;
 
     private final OrderFinder finder;
@@ -30,8 +33,22 @@ final class OrderNames {
     /** Oldest first. */
     private final Set<OrderRef> refused = new LinkedHashSet<>();
 
-    /** @param since the number of the first message that a replay needs in order to trace the name again */
-    record Given(CompletableFuture<Subject> subject, long since, long sequence) {}
+    /** @param chain the numbers of the messages that a replay needs in order to trace the name again, ending with its own */
+    record Given(CompletableFuture<Subject> subject, List<Long> chain) {
+        long since() {
+            return Collections.min(chain);
+        }
+
+        long sequence() {
+            return chain.get(chain.size() - 1);
+        }
+
+        private Given namedAs(OrderRef ref, long sequence) {
+            List<Long> longer = new ArrayList<>(chain.subList(Math.max(0, chain.size() - CHAIN_MAX), chain.size()));
+            longer.add(sequence);
+            return new Given(subject.thenApply(earlier -> earlier.namedAs(ref)), longer);
+        }
+    }
 
     OrderNames(OrderFinder finder, ReportedOrders reportedOrders, AcceptorSession session) {
         this.session = session;
@@ -41,7 +58,7 @@ final class OrderNames {
 
     static Given ofNewOrder(OrderKey key, long sequence) {
         OrderRef ref = new OrderRef.ByKey(key);
-        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), sequence, sequence);
+        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), List.of(sequence));
     }
 
     /** For the message with this number. It never fails, and asks the cluster only about a name that the session does not know. */
@@ -49,15 +66,10 @@ final class OrderNames {
         ReportedOrder known = reportedOrders.get(ref);
         if (known != null) {
             Subject subject = new Subject(ref, new OrderRef.ByKey(known.order().key()), true);
-            return new Given(CompletableFuture.completedFuture(subject), sequence, sequence);
+            return new Given(CompletableFuture.completedFuture(subject), List.of(sequence));
         }
         Given earlier = given.get(ref);
-        return earlier == null
-                ? new Given(finder.trace(ref), sequence, sequence)
-                : new Given(
-                        earlier.subject.thenApply(subject -> subject.namedAs(ref)),
-                        Math.min(Math.max(earlier.since, earlier.sequence - CHAIN_MAX), sequence),
-                        sequence);
+        return earlier == null ? new Given(finder.trace(ref), List.of(sequence)) : earlier.namedAs(ref, sequence);
     }
 
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */

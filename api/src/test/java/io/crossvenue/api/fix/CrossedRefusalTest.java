@@ -58,6 +58,23 @@ class CrossedRefusalTest extends OneOrderFixture {
     }
 
     @Test
+    void messagesAboutOtherThingsDoNotShortenTheChain() {
+        refuse("g1", "g0");
+        for (int n = 2; n < 10; n++) {
+            int before = alice.all.size();
+            for (int other = 0; other < OrderNames.CHAIN_MAX; other++) {
+                alice.queue("0", "");
+            }
+            refuse("g" + n, "g" + (n - 1));
+            readThrough(before);
+            bench.pass(3);
+        }
+        send("F", "11=x|41=g9|55=RAIN|54=1");
+
+        assertCancelledByTheReplay();
+    }
+
+    @Test
     void theCheckpointMovesOnOnceTheRefusalsAreRead() {
         refuse("g1", "g0");
         refuse("g2", "g1");
