@@ -66,4 +66,4 @@ All had TLS and the desk's peak, with routers in network namespaces and power cu
 | Ten, quieter | b34654ac | 80720 | 44, 0, 2 | 1 `late-final` |
 
 Three's were [a false 404](bug-cut-off-router-denies-a-new-trader.md), which ended the client early, and [an old book](bug-book-from-before-a-partition.md). The last run came after their fixes.
-Ten's two were [the checker's](bug-two-false-alarms-of-the-outside-check.md).
+Ten's two [seemed to be the checker's](bug-two-false-alarms-of-the-outside-check.md). With the fix, [both runs passed at the peak](checks-of-0.4.0.md).

@@ -6,6 +6,6 @@
 
 **Fix.** The head start allows at least for the quickest reply so far. A page of a list counts, since it may be all that a new leader asks for.
 
-**Cost.** If a leader's first replies are all slow, children come back early until a quicker one comes. Before its first timed reply, a few round trips after its logon, it still takes the venue for near.
+**Cost.** If a leader's first replies are all slow, children come back early until a quicker one comes. A model-run tester saw `gtd` orders with 0.6 s to live get no child at such a venue for about 8 s, in three runs of three. Before its first timed reply, a few round trips after its logon, it still takes the venue for near.
 
 **Test.** `FarVenueTest.aLeadersFirstReplyIsEnoughToCancelInTime`.

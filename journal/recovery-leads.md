@@ -11,7 +11,7 @@ Model-run testers read these in the code, or saw them once.
 | Seed 7100386 at `eff1d8c8`: a disk from before a restore diverged, and never became ready | The check was wrong. That router was added after the backups, so the restored cluster refused it as unknown, and it served nothing. The simulator now requires only that of such a router. |
 | Seed 10000162 at `d0269144`: the same | The check was wrong again. The backups were taken after three spares had started and before they were added. The other two spares' files listed the router, so it counted as known, but they had no identity and linked with nobody. Only routers with an identity now count. |
 | Seed 10012329 at `b1b62a35`: the same | There the two empty spares learned the identity from the returning router. The restored cluster refused all three, and that router was not ready. Only routers that had an identity before it returned now count. |
-| Seed 10010724 at `546a3aed`: `late-final` for 12 orders | Open. An erased old machine took its number back while its replacement was down, and then left. The other replicas had restarted, so two shards waited the documented 10 s until the replacement had its number again. The simulator's record counts a displaced router as a voter, so the audit has no excuse for that. Neither was changed. |
+| Seed 10010724 at `546a3aed`: `late-final` for 12 orders | An erased old machine took its number back while its replacement was down, and then left. The other replicas had restarted, so two shards waited the documented 10 s until the replacement had its number again. The simulator's record counted a displaced router as a voter, so the audit had no excuse for that. [The record was corrected](changed-checks.md#seed-10010724-the-record-of-faults-is-wrong). |
 | One seed in a hundred of `slow-venues.yaml` traded nothing | The first start rightly waited for a venue whose answers lag by 3 s, and the simulator spent its 10 s of traffic meanwhile. It now starts the traffic once the desk has opened, and fails a seed in which it does not. |
 | A snapshot and log of over 1 GiB cannot be fetched | [Mended](bug-copy-over-a-gibibyte.md). |
 | After a waiver, a child's id may be used again at another venue | By reading, it cannot: [numbers start from the time](bug-a7-first-folders-reuse-ids.md) in every term, whatever the venues have listed. `VenueAwayAtStartTest` checks that after a waiver. |

@@ -1,0 +1,41 @@
+package io.crossvenue.lab.sim;
+
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.crossvenue.lab.policy.Policy;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Campaign seeds that show a known issue. A change of timing can make one pass by another course, which fixes nothing. */
+class OpenSeedsTest {
+    @TempDir
+    private Path folder;
+
+    @Test
+    @ExpectedToFail(value = "Their list waits behind other queries", withExceptions = MultipleFailuresError.class)
+    void correctionsAreBookedInTimeBesideManySettlements() throws InterruptedException {
+        assertPasses(11_009_365);
+    }
+
+    @Test
+    @ExpectedToFail(value = "An order that waits holds its whole leg", withExceptions = MultipleFailuresError.class)
+    void sizeInFrontOfAColleagueIsNotKeptFromLaterOrders() throws InterruptedException {
+        assertPasses(11_008_460);
+    }
+
+    private void assertPasses(long seed) throws InterruptedException {
+        List<Object> violations = new ArrayList<>();
+        new Campaign(
+                        Runs.campaign(),
+                        Policy.STANDARD,
+                        (unused, verdict) -> violations.addAll(verdict.report().violations()))
+                .run(seed, seed, 1, folder);
+
+        assertSoftly(softly -> softly.assertThat(violations).isEmpty());
+    }
+}
