@@ -3,6 +3,7 @@ package io.crossvenue.labcli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.vertx.core.json.Json;
 import io.vertx.core.json.JsonObject;
@@ -37,10 +38,19 @@ final class ApiDescription {
         this.router = router;
         document = ApiClient.JSON.readTree(
                 send("GET", "/v1/openapi.json", "", "").body().replace("#/components/schemas/", "#/$defs/"));
+        // The document lets answers gain fields. This release's own must all be described.
+        closeObjects(document);
         document.path("paths")
                 .forEachEntry((path, methods) -> methods.forEachEntry((method, details) -> operations.put(
                         details.path("operationId").asText(),
                         new Described(method.toUpperCase(Locale.ROOT), path, details))));
+    }
+
+    private static void closeObjects(JsonNode node) {
+        if (node instanceof ObjectNode schema && schema.has("properties") && !schema.has("additionalProperties")) {
+            schema.put("additionalProperties", false);
+        }
+        node.forEach(ApiDescription::closeObjects);
     }
 
     /** Apostrophes in the body stand for quotes. Arguments fill the path's blanks in turn, and one more is the query. */
