@@ -146,9 +146,10 @@ public final class DeskCsv {
         Limits limits = limits(row).over(old == null ? Limits.UNSET : old.limits());
         return new Trader(
                         given.name(),
-                        (old == null || row.text("role") != null) ? given.operator() : old.operator(),
+                        (old == null || row.text("role") != null) ? given.role() : old.role(),
                         (old != null && old.keyHashes().containsAll(given.keyHashes())) ? List.of() : given.keyHashes(),
-                        limits)
+                        limits,
+                        old == null ? 0 : old.payForSpeed())
                 .checked();
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.config;
 
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -23,13 +24,15 @@ public record TraderEntry(
             String name, @Nullable String role, @Nullable String keyHash, @Nullable LimitsEntry limits) {
         return new Trader(
                         name,
-                        role != null && Values.choice("role", role, Role.class) == Role.OPERATOR,
+                        role != null && Values.choice("role", role, Offered.class) == Offered.OPERATOR
+                                ? Role.OPERATOR
+                                : Role.TRADER,
                         keyHash == null ? List.of() : List.of(Keys.checkedHash(keyHash)),
                         limits == null ? Limits.UNSET : limits.over(Limits.UNSET))
                 .checked();
     }
 
-    private enum Role {
+    private enum Offered {
         TRADER,
         OPERATOR
     }

@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Listing;
@@ -43,8 +44,8 @@ class DeskCsvEditTest {
                                     new FeeEntry(null, null, null, null).schedule()))
                             .toList()),
                     new DeskChange.PutContracts(List.of(rain("Rain", WET, DRY))),
-                    new DeskChange.PutTraders(
-                            List.of(new Trader("ann", true, List.of(Keys.hash(KEY), "b".repeat(64)), LIMITS)))))));
+                    new DeskChange.PutTraders(List.of(
+                            new Trader("ann", Role.OPERATOR, List.of(Keys.hash(KEY), "b".repeat(64)), LIMITS)))))));
 
     @Test
     void aContractKeepsWhateverHasNoColumn() {
@@ -75,8 +76,8 @@ class DeskCsvEditTest {
 
     @Test
     void aTraderKeepsTheirRoleLimitsAndKeys() {
-        assertThat(trader("name,role\nann,trader")).isEqualTo(new Trader("ann", false, List.of(), LIMITS));
-        assertThat(trader("name,role,key\nann,," + KEY)).isEqualTo(new Trader("ann", true, List.of(), LIMITS));
+        assertThat(trader("name,role\nann,trader")).isEqualTo(new Trader("ann", Role.TRADER, List.of(), LIMITS));
+        assertThat(trader("name,role,key\nann,," + KEY)).isEqualTo(new Trader("ann", Role.OPERATOR, List.of(), LIMITS));
     }
 
     @Test
@@ -102,7 +103,7 @@ class DeskCsvEditTest {
         Desk stored = desk;
         for (DeskChange change : List.of(
                 new DeskChange.PutTraders(IntStream.range(0, 600)
-                        .mapToObj(n -> new Trader("T" + n, false, List.of(Keys.hash(KEY + n)), LIMITS))
+                        .mapToObj(n -> new Trader("T" + n, Role.TRADER, List.of(Keys.hash(KEY + n)), LIMITS))
                         .toList()),
                 new DeskChange.RevokeKey("T1", ""))) {
             stored = stored.after(new Revision(stored.revision() + 1, 0, "ann", 0, change));

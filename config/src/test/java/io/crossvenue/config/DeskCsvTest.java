@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
@@ -76,7 +77,8 @@ class DeskCsvTest {
             })
     void limitsReadTheSameHoweverTheyWereFormatted(String csv) {
         assertThat(DeskCsv.traders(csv.getBytes(UTF_8)))
-                .containsExactly(new Trader("ann", true, List.of(), new Limits(10_000, 2_500_500_000L, 500, 0, 0, 0)));
+                .containsExactly(
+                        new Trader("ann", Role.OPERATOR, List.of(), new Limits(10_000, 2_500_500_000L, 500, 0, 0, 0)));
     }
 
     @Test

@@ -9,6 +9,7 @@ import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.BadField;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -68,7 +69,7 @@ final class TradingSession implements Front.StreamListener {
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
         turns = new StreamTurns(tasks, reporter.unsent());
         sessionContext = new SessionContext(
-                new Trader(trader.name(), false, List.of(), trader.limits()),
+                trader.with(Role.TRADER).withKeyHashes(List.of()),
                 tasks.host(),
                 front,
                 new ClusterRequests(tasks, reportedOrders, reporter),

@@ -6,6 +6,7 @@ import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
@@ -188,7 +189,7 @@ final class RequestGate implements Handler<RoutingContext> {
             if (!keyHash.equals(local.rescueKeyHash())) {
                 throw unconfirmed();
             }
-            return new Trader(LocalRouter.RESCUE_KEY_FILE, true, List.of(keyHash), Limits.UNSET);
+            return new Trader(LocalRouter.RESCUE_KEY_FILE, Role.OPERATOR, List.of(keyHash), Limits.UNSET);
         }
 
         /** The rest of a body that is too large is read and dropped: closing now could lose the client our answer. */

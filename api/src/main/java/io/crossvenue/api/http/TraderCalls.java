@@ -8,6 +8,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.util.Collection;
 import java.util.List;
@@ -42,10 +43,13 @@ final class TraderCalls {
     CompletableFuture<HttpAnswer> put(HttpCall call) {
         JsonFields body = call.body("role");
         Trader old = editor.desk().trader(call.path("trader"));
-        boolean operator = body.has("role")
-                ? body.choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR
-                : old != null && old.operator();
-        Trader trader = new Trader(call.path("trader"), operator, List.of(), old == null ? Limits.UNSET : old.limits());
+        Trader trader = old == null
+                ? new Trader(call.path("trader"), Role.TRADER, List.of(), Limits.UNSET)
+                : old.withKeyHashes(List.of());
+        if (body.has("role")) {
+            trader = trader.with(
+                    body.choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR ? Role.OPERATOR : Role.TRADER);
+        }
         return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
                 .thenApply(desk -> answer(call, desk));
     }
@@ -123,9 +127,6 @@ final class TraderCalls {
     /** A row with no keys keeps those that its trader has. */
     private static boolean unchanged(Desk desk, Trader row) {
         Trader old = desk.trader(row.name());
-        return old != null
-                && old.operator() == row.operator()
-                && old.limits().equals(row.limits())
-                && (row.keyHashes().isEmpty() || row.keyHashes().equals(old.keyHashes()));
+        return old != null && old.equals(row.keyHashes().isEmpty() ? row.withKeyHashes(old.keyHashes()) : row);
     }
 }

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
@@ -141,8 +142,11 @@ final class LedgerFront implements Front {
                 new DeskChange.PutContracts(
                         List.of(new Contract("RAIN", "", List.of()), new Contract("SNOW", "", List.of()))),
                 new DeskChange.PutTraders(Stream.of("alice", "bob", "olga")
-                        .map(name ->
-                                new Trader(name, name.equals("olga"), List.of(Keys.hash(name + "-key")), Limits.UNSET))
+                        .map(name -> new Trader(
+                                name,
+                                name.equals("olga") ? Role.OPERATOR : Role.TRADER,
+                                List.of(Keys.hash(name + "-key")),
+                                Limits.UNSET))
                         .toList()))));
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.io.IOException;
 import java.net.Socket;
@@ -63,7 +64,7 @@ class ConnectionRoomTest {
                 .change(
                         "ops",
                         new DeskChange.PutTraders(
-                                List.of(new Trader("carol", false, List.of(Keys.hash(carol)), Limits.UNSET))))
+                                List.of(new Trader("carol", Role.TRADER, List.of(Keys.hash(carol)), Limits.UNSET))))
                 .join();
 
         Socket pastTheRouters = open("");

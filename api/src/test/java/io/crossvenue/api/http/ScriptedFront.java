@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
@@ -90,7 +91,7 @@ final class ScriptedFront implements Front {
     private long tokens;
 
     private static Trader trader(String name, boolean operator, String key) {
-        return new Trader(name, operator, List.of(Keys.hash(key)), Limits.UNSET);
+        return new Trader(name, operator ? Role.OPERATOR : Role.TRADER, List.of(Keys.hash(key)), Limits.UNSET);
     }
 
     /** An open order of Alice's with one fill of one contract at each of the versions 1 to {@code fills}. */

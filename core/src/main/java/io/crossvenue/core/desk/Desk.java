@@ -393,15 +393,13 @@ public final class Desk {
 
     private Trader keepingKeys(Trader trader) {
         Trader old = traders.get(trader.name());
-        return old == null || !trader.keyHashes().isEmpty()
-                ? trader
-                : new Trader(trader.name(), trader.operator(), old.keyHashes(), trader.limits());
+        return old == null || !trader.keyHashes().isEmpty() ? trader : trader.withKeyHashes(old.keyHashes());
     }
 
     private void setKeys(String name, UnaryOperator<Stream<String>> change) {
         Trader old = known("trader", traders, name);
-        putTraders(List.of(new Trader(
-                name, old.operator(), change.apply(old.keyHashes().stream()).toList(), old.limits())));
+        putTraders(
+                List.of(old.withKeyHashes(change.apply(old.keyHashes().stream()).toList())));
     }
 
     private void setLimits(String name, Limits changed) {
@@ -409,7 +407,7 @@ public final class Desk {
             limits = changed;
         } else {
             Trader old = known("trader", traders, name);
-            putTraders(List.of(new Trader(name, old.operator(), old.keyHashes(), changed)));
+            putTraders(List.of(old.with(changed)));
         }
     }
 

@@ -129,11 +129,13 @@ final class DeskFork {
     /** Its keys are left to the caller. A role that the lost branch lacks stays only if shard 0 is known to have given it. */
     Trader trader(Trader own, Trader other, List<String> keyHashes) {
         Row<Trader> row = new Row<>("trader " + own.name(), desk -> desk.trader(own.name()), own, other);
+        Role role = row.pick(Trader::role);
         return new Trader(
                 own.name(),
-                row.pick(Trader::operator) && (other.operator() || row.known()),
+                role == Role.OPERATOR && !other.operator() && !row.known() ? other.role() : role,
                 keyHashes,
-                limits(row.part(Trader::limits, own, other)));
+                limits(row.part(Trader::limits, own, other)),
+                row.pick(Trader::payForSpeed));
     }
 
     Limits limits() {

@@ -188,7 +188,7 @@ public final class DeskRepair {
         List<String> valid = trader.keyHashes().stream()
                 .filter(key -> !kept.revoked(key) && !lost.revoked(key))
                 .toList();
-        return new Trader(trader.name(), trader.operator(), valid, trader.limits());
+        return trader.withKeyHashes(valid);
     }
 
     /** A switch that only the lost branch turned off stays on. */

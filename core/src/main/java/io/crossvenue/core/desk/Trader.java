@@ -1,19 +1,41 @@
 package io.crossvenue.core.desk;
 
-import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderOptions;
 import java.util.List;
 
 /**
  * Someone with a key.
  *
- * @param operator may see every order and change the desk
  * @param keyHashes SHA-256 of each valid key, in hex; with none, nobody can act as this trader
+ * @param payForSpeed the price that applies to each of this trader's orders that gives none of its own
  */
-public record Trader(String name, boolean operator, List<String> keyHashes, Limits limits) {
-    /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
+public record Trader(String name, Role role, List<String> keyHashes, Limits limits, int payForSpeed) {
+    public Trader(String name, Role role, List<String> keyHashes, Limits limits) {
+        this(name, role, keyHashes, limits, 0);
+    }
+
+    /** Throws a {@link io.crossvenue.core.Refusal} unless it is valid as input. Stored data is never checked. */
     public Trader checked() {
         Names.check("trader", name);
         limits.checked();
+        OrderOptions.checkPayForSpeed(payForSpeed);
         return this;
+    }
+
+    /** Whether this trader may see every order and change the desk. */
+    public boolean operator() {
+        return role == Role.OPERATOR;
+    }
+
+    public Trader with(Role other) {
+        return new Trader(name, other, keyHashes, limits, payForSpeed);
+    }
+
+    public Trader with(Limits other) {
+        return new Trader(name, role, keyHashes, other, payForSpeed);
+    }
+
+    public Trader withKeyHashes(List<String> other) {
+        return new Trader(name, role, other, limits, payForSpeed);
     }
 }

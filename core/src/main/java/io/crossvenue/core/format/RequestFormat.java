@@ -9,9 +9,16 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Terms;
+import java.util.List;
 
 /** The binary forms of what a trader asks for, and of the market that the request met. They are stored. */
 public final class RequestFormat {
+    // The bits of the options' flags.
+    private static final int POST_ONLY = 1;
+    private static final int PAY_FOR_SPEED = 2;
+    private static final int REDUCE_ONLY = 4;
+    private static final int LEASE = 8;
+
     private RequestFormat() {}
 
     public static void key(ByteWriter out, OrderKey key) {
@@ -92,20 +99,37 @@ public final class RequestFormat {
     }
 
     private static void options(ByteWriter out, OrderOptions options) {
-        out.signed(options.workForMillis())
-                .list(options.venues(), ByteWriter::text)
-                .flag(options.postOnly());
+        Integer payForSpeed = options.payForSpeed();
+        out.signed(options.workForMillis()).list(options.venues(), ByteWriter::text);
+        out.code((options.postOnly() ? POST_ONLY : 0)
+                | (payForSpeed == null ? 0 : PAY_FOR_SPEED)
+                | (options.reduceOnly() ? REDUCE_ONLY : 0)
+                | (options.lease().isEmpty() ? 0 : LEASE));
         out.number(options.enterByMicros()).text(options.account()).optional(options.fix(), RequestFormat::origin);
+        if (payForSpeed != null) {
+            out.number(payForSpeed);
+        }
+        if (!options.lease().isEmpty()) {
+            out.text(options.lease());
+        }
     }
 
     private static OrderOptions options(ByteReader in) {
+        int workForMillis = (int) in.signed();
+        List<String> venues = in.list(ByteReader::name);
+        int flags = in.code();
+        ByteReader.require(
+                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE), "an order's options have an unknown flag");
         return new OrderOptions(
-                (int) in.signed(),
-                in.list(ByteReader::name),
-                in.flag(),
+                workForMillis,
+                venues,
+                (flags & POST_ONLY) != 0,
                 in.number(),
                 in.name(),
-                in.optional(RequestFormat::origin));
+                in.optional(RequestFormat::origin),
+                (flags & PAY_FOR_SPEED) == 0 ? null : in.intNumber(),
+                (flags & REDUCE_ONLY) != 0,
+                (flags & LEASE) == 0 ? "" : in.name());
     }
 
     private static void origin(ByteWriter out, FixOrigin origin) {

@@ -1,7 +1,9 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Dollars;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param enterByMicros after this time no copy of the submit can become an order; 0 if not given
  * @param account the trader's label, which returns on every report; empty if not given
  * @param fix null unless a FIX message entered the order
+ * @param payForSpeed how much more a contract it may pay, within its limit, to avoid a wait; null if not given
+ * @param reduceOnly it only closes what its trader holds
+ * @param lease the trader's lease whose lapse cancels it; empty if not given
  */
 public record OrderOptions(
         int workForMillis,
@@ -20,14 +25,21 @@ public record OrderOptions(
         boolean postOnly,
         long enterByMicros,
         String account,
-        @Nullable FixOrigin fix) {
+        @Nullable FixOrigin fix,
+        @Nullable Integer payForSpeed,
+        boolean reduceOnly,
+        String lease) {
     public static final int UNSET = -1;
     public static final int WORK_FOR_MILLIS_MAX = 600_000;
     public static final int VENUES_MAX = 64;
-    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "", null);
+    public static final OrderOptions NONE = new OrderOptions(UNSET, List.of(), false, 0, "", null, null, false, "");
+
+    public OrderOptions {
+        lease = Objects.requireNonNullElse(lease, ""); // Format version 1 may have none.
+    }
 
     public OrderOptions withWorkForMillis(int millis) {
-        return new OrderOptions(millis, venues, postOnly, enterByMicros, account, fix);
+        return new OrderOptions(millis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, lease);
     }
 
     /** Sorted, so that a repeated submit matches however it lists them. */
@@ -36,24 +48,60 @@ public record OrderOptions(
                 !names.isEmpty() && names.size() <= VENUES_MAX, "venues must name 1 to " + VENUES_MAX + " venues");
         names.forEach(name -> OrderKey.checkId("venues", name));
         return new OrderOptions(
-                workForMillis, names.stream().distinct().sorted().toList(), postOnly, enterByMicros, account, fix);
+                workForMillis,
+                names.stream().distinct().sorted().toList(),
+                postOnly,
+                enterByMicros,
+                account,
+                fix,
+                payForSpeed,
+                reduceOnly,
+                lease);
     }
 
     public OrderOptions withPostOnly(boolean never) {
-        return new OrderOptions(workForMillis, venues, never, enterByMicros, account, fix);
+        return new OrderOptions(
+                workForMillis, venues, never, enterByMicros, account, fix, payForSpeed, reduceOnly, lease);
     }
 
     public OrderOptions withEnterByMicros(long micros) {
-        return new OrderOptions(workForMillis, venues, postOnly, micros, account, fix);
+        return new OrderOptions(workForMillis, venues, postOnly, micros, account, fix, payForSpeed, reduceOnly, lease);
     }
 
     public OrderOptions withAccount(String label) {
         OrderKey.checkId("account", label);
-        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, label, fix);
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, label, fix, payForSpeed, reduceOnly, lease);
     }
 
     public OrderOptions withFix(@Nullable FixOrigin origin) {
-        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, account, origin);
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, origin, payForSpeed, reduceOnly, lease);
+    }
+
+    public OrderOptions withPayForSpeed(int price) {
+        checkPayForSpeed(price);
+        return new OrderOptions(workForMillis, venues, postOnly, enterByMicros, account, fix, price, reduceOnly, lease);
+    }
+
+    public OrderOptions withReduceOnly(boolean onlyCloses) {
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, onlyCloses, lease);
+    }
+
+    public OrderOptions withLease(String name) {
+        OrderKey.checkId("lease", name);
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, name);
+    }
+
+    public static void checkPayForSpeed(int price) {
+        Refusal.require(price >= 0 && price <= Dollars.ONE, "payForSpeed must be from 0 to 1");
+    }
+
+    /** An order's own price stands even if it is 0, so that it can opt out of its trader's default. */
+    public int payForSpeedOr(int tradersDefault) {
+        return payForSpeed == null ? tradersDefault : payForSpeed;
     }
 
     /** After this time the submit cannot become an order; 0 if it always can. */

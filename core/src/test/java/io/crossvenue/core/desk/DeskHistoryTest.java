@@ -45,7 +45,7 @@ class DeskHistoryTest {
         return Stream.of(
                 new DeskChange.RevokeKey("T1", ""),
                 largeUpload("new-"),
-                new DeskChange.PutTraders(List.of(new Trader("T1", false, List.of("new-1"), Limits.UNSET))));
+                new DeskChange.PutTraders(List.of(new Trader("T1", Role.TRADER, List.of("new-1"), Limits.UNSET))));
     }
 
     @ParameterizedTest(name = "{index}")
@@ -90,7 +90,7 @@ class DeskHistoryTest {
     void oneThatLostOnlyKeysWhichItsHistoryNamesIsNotMarked() {
         Desk desk = Desks.after(
                 Desks.after(Desks.after(Desks.FIRST, largeUpload("old-")), new DeskChange.RevokeKey("T1", "old-1")),
-                new DeskChange.PutTraders(List.of(new Trader("T2", true, List.of(), Limits.UNSET))));
+                new DeskChange.PutTraders(List.of(new Trader("T2", Role.OPERATOR, List.of(), Limits.UNSET))));
         Desk upgraded = asAnEarlierReleaseStored(desk);
 
         assertThat(upgraded.revoked("old-1")).isTrue();
@@ -99,7 +99,7 @@ class DeskHistoryTest {
 
     private static DeskChange largeUpload(String keyPrefix) {
         return new DeskChange.PutTraders(IntStream.range(0, 600)
-                .mapToObj(n -> new Trader("T" + n, false, List.of(keyPrefix + n), Limits.UNSET))
+                .mapToObj(n -> new Trader("T" + n, Role.TRADER, List.of(keyPrefix + n), Limits.UNSET))
                 .toList());
     }
 

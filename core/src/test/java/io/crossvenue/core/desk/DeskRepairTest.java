@@ -73,7 +73,7 @@ class DeskRepairTest {
         Desk lost = after(shared, new DeskChange.RevokeKey("ann", "ann-1"), trader("ann", false));
         Desk kept = after(shared, new DeskChange.AddKey("ann", "ann-2"), new DeskChange.SetLimits("ann", TIGHT));
 
-        assertThat(repair(kept, lost).trader("ann")).isEqualTo(new Trader("ann", false, List.of("ann-2"), TIGHT));
+        assertThat(repair(kept, lost).trader("ann")).isEqualTo(new Trader("ann", Role.TRADER, List.of("ann-2"), TIGHT));
     }
 
     @Test

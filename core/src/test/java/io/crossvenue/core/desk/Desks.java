@@ -52,7 +52,8 @@ final class Desks {
     }
 
     static DeskChange trader(String name, boolean operator, String... keys) {
-        return new DeskChange.PutTraders(List.of(new Trader(name, operator, List.of(keys), Limits.UNSET)));
+        return new DeskChange.PutTraders(
+                List.of(new Trader(name, operator ? Role.OPERATOR : Role.TRADER, List.of(keys), Limits.UNSET)));
     }
 
     private static Contract listed(String name, String symbol) {

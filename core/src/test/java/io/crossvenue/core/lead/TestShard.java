@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
@@ -94,7 +95,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
                                         List.of(
                                                 new Listing("A", "C.A", listedOnA),
                                                 new Listing("B", "C", Outcome.YES))))),
-                                new DeskChange.PutTraders(List.of(new Trader("T", false, List.of(), Limits.UNSET))),
+                                new DeskChange.PutTraders(
+                                        List.of(new Trader("T", Role.TRADER, List.of(), Limits.UNSET))),
                                 new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 2_000, 500)))))),
                 0);
         openBooks();

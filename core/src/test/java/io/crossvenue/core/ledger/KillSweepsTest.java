@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.DeskHistory;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -35,7 +36,7 @@ class KillSweepsTest {
     @BeforeEach
     void addTraders() {
         revise(new DeskChange.PutTraders(Stream.of("ann", "bob")
-                .map(name -> new Trader(name, false, List.of(), Limits.DEFAULT))
+                .map(name -> new Trader(name, Role.TRADER, List.of(), Limits.DEFAULT))
                 .toList()));
     }
 

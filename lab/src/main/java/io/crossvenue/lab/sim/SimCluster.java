@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
@@ -72,7 +73,7 @@ final class SimCluster implements Timetable.Stage {
     }
 
     static Trader trader(String name) {
-        return new Trader(name, name.equals(OPERATOR), List.of(), Limits.UNSET);
+        return new Trader(name, name.equals(OPERATOR) ? Role.OPERATOR : Role.TRADER, List.of(), Limits.UNSET);
     }
 
     Membership membership() {

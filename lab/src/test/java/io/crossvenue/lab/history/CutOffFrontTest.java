@@ -6,6 +6,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Outcome;
 import java.util.List;
@@ -22,7 +23,7 @@ class CutOffFrontTest {
         routers.partition(away);
         routers.runFor(3_000);
         Routers.Node other = routers.others(away).iterator().next();
-        DeskChange added = new DeskChange.PutTraders(List.of(new Trader("bob", false, List.of(), Limits.UNSET)));
+        DeskChange added = new DeskChange.PutTraders(List.of(new Trader("bob", Role.TRADER, List.of(), Limits.UNSET)));
         routers.result(other.send(front -> front.change("ops", added)));
 
         DeskChange kill = new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "bob"), true);

@@ -13,6 +13,7 @@ import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.OrderIds;
@@ -61,7 +62,7 @@ class DeskForkTest {
         routers = Routers.sharded(2, 2);
         loseASwitchAndARevocation();
 
-        change(new DeskChange.PutTraders(List.of(new Trader("bob", false, List.of(), Limits.UNSET))));
+        change(new DeskChange.PutTraders(List.of(new Trader("bob", Role.TRADER, List.of(), Limits.UNSET))));
         change(new DeskChange.AddKey("bob", "bob's"));
 
         assertRepaired();

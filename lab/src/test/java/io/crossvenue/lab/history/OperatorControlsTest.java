@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
@@ -20,7 +21,7 @@ class OperatorControlsTest {
 
     @Test
     void anOrderSaysWhoCancelledIt() {
-        Trader operator = new Trader("ops", true, List.of("hash"), Limits.UNSET);
+        Trader operator = new Trader("ops", Role.OPERATOR, List.of("hash"), Limits.UNSET);
         change(new DeskChange.PutTraders(List.of(operator)));
         routers.rest("own");
         String id = routers.rest("pulled").id();

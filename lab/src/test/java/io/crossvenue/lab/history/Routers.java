@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.Tactics;
@@ -78,7 +79,7 @@ import java.util.stream.Stream;
 
 /** Real routers and one real venue on virtual machines. The venue always has plenty of C0 to sell at 0.50. */
 final class Routers {
-    static final Trader ANN = new Trader("ann", false, List.of(), Limits.UNSET);
+    static final Trader ANN = new Trader("ann", Role.TRADER, List.of(), Limits.UNSET);
 
     static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
     static final Duration PATIENCE = Duration.ofSeconds(30);

@@ -13,6 +13,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -84,7 +85,7 @@ class StoredFormatsTest {
     private static final Contract SNOW = new Contract("SNOW", "Snö", List.of(new Listing("alder", "DRY", Outcome.NO)));
     private static final List<DeskChange> CHANGES = List.of(
             new DeskChange.PutContracts(List.of(SNOW)),
-            new DeskChange.PutTraders(List.of(new Trader("bob", true, List.of("a".repeat(64)), Limits.UNSET))),
+            new DeskChange.PutTraders(List.of(new Trader("bob", Role.OPERATOR, List.of("a".repeat(64)), Limits.UNSET))),
             new DeskChange.AddKey("ann", "b".repeat(64)),
             new DeskChange.RevokeKey("bob", ""),
             new DeskChange.SetFee("alder", FEE, World.EPOCH_MICROS * 2),

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -14,8 +17,10 @@ import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.crossvenue.core.StoredAs;
+import io.crossvenue.core.desk.Role;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -36,6 +41,7 @@ public final class Cbor {
             .annotationIntrospector(new RecordsAsArrays())
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .addModule(new SimpleModule().addDeserializer(Role.class, new RoleOrFlag()))
             .build();
 
     private Cbor() {}
@@ -64,6 +70,21 @@ public final class Cbor {
             return value;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Releases up to 0.4.0 stored whether a trader is an operator, in the place of the role. */
+    private static final class RoleOrFlag extends JsonDeserializer<Role> {
+        @Override
+        public Role deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (in.currentToken().isBoolean()) {
+                return in.getBooleanValue() ? Role.OPERATOR : Role.TRADER;
+            }
+            String name = in.getText();
+            return Stream.of(Role.values())
+                    .filter(role -> role.name().equals(name))
+                    .findAny()
+                    .orElseThrow(() -> new IOException("a role is unknown"));
         }
     }
 

@@ -4,6 +4,7 @@ import io.crossvenue.adapter.StandInVenue;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -120,6 +121,6 @@ final class RehearsedTraders implements Front.StreamListener {
     }
 
     private static Trader trader(int number) {
-        return new Trader("T" + number, false, List.of(), Limits.UNSET);
+        return new Trader("T" + number, Role.TRADER, List.of(), Limits.UNSET);
     }
 }

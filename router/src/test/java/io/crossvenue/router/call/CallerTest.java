@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -18,7 +19,7 @@ class CallerTest {
             0,
             "init",
             0,
-            new DeskChange.PutTraders(List.of(new Trader("ann", false, List.of("a", "b"), Limits.UNSET)))));
+            new DeskChange.PutTraders(List.of(new Trader("ann", Role.TRADER, List.of("a", "b"), Limits.UNSET)))));
 
     private final Desk stopped =
             DESK.under(List.of(new DeskStop(7, "olga", ChangeDate.at(1), 1, new DeskChange.RevokeKey("ann", "a"))));

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.LedgerState;
@@ -19,6 +24,7 @@ import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
@@ -121,6 +127,25 @@ class BinaryFormatsTest {
                         + "21c09f343c06656c6d3c80cc3a090106666972b022050700001400000003000000");
         checkRoundTrip(ENTRY, CommandBatch.class);
         checkRoundTrip(ORDER, Order.class);
+    }
+
+    @Test
+    void aTraderOfAnEarlierReleaseHasItsRoleAndPaysNothingForSpeed() {
+        String row = "019f63616e6e%s809f000000000000ffff";
+
+        assertThat(Codec.decode(HexFormat.of().parseHex(row.formatted("f5")), Trader.class))
+                .isEqualTo(new Trader("ann", Role.OPERATOR, List.of(), Limits.UNSET, 0));
+        assertThat(Codec.decode(HexFormat.of().parseHex(row.formatted("f4")), Trader.class)
+                        .role())
+                .isEqualTo(Role.TRADER);
+    }
+
+    @Test
+    void optionsThatEarlierReleasesHadKeepTheirBytes() {
+        ByteWriter out = new ByteWriter(64);
+        RequestFormat.terms(out, TERMS.with(OrderOptions.NONE.withPostOnly(true).withAccount("a")));
+
+        assertThat(HexFormat.of().formatHex(out.toBytes())).endsWith("0101000100026100");
     }
 
     @Test

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
@@ -71,7 +72,7 @@ public final class LedgerBenchmark {
                         .mapToObj(i -> new Contract("C" + i, "", List.of()))
                         .toList()),
                 new DeskChange.PutTraders(IntStream.range(0, TRADERS)
-                        .mapToObj(i -> new Trader("T" + i, false, List.of(), Limits.DEFAULT))
+                        .mapToObj(i -> new Trader("T" + i, Role.TRADER, List.of(), Limits.DEFAULT))
                         .toList())));
         replay(entry(List.of(new Command.Revise(new Revision(1, 0, "bench", 0, desk)), new Command.SkipTo(number))));
     }
