@@ -26,7 +26,7 @@ import io.crossvenue.core.order.TimeInForce;
  *       those, to keep earlier releases out. Any other change needs a new version here.
  * </ul>
  *
- * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} opens each
+ * <p>{@code BinaryFormatsTest} fails if a format leaves out a component, and {@code StoredFormatsTest} and {@code BusyFoldersTest} open each
  * release's data folders. Messages between routers work the same way, but may change with each release.
  */
 public final class StoredCodes {

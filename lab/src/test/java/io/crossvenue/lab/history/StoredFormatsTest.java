@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.config.ClusterInit;
-import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -31,30 +30,18 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.platform.Disk;
-import io.crossvenue.replication.log.WholeFiles;
 import io.crossvenue.router.RouterEvent;
-import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,7 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
  * Opens the data folders that each release left in {@code data-folders} and {@code corrected-folders}. A failure means that an upgrade would not read
  * a desk's data: fix the code, not the folder. {@code -Dfolder=VERSION} adds one for a new release.
  */
-class StoredFormatsTest {
+class StoredFormatsTest extends ReleasedFolders {
     private static final Path RELEASES = Path.of("src/test/resources/data-folders");
     private static final String CONFIG = """
             routers: [{peer: r0:1, http: r0:2, fix: r0:3, dataDir: data}]
@@ -94,15 +81,6 @@ class StoredFormatsTest {
 
     @TempDir
     Path folder;
-
-    private final List<OrderStore> stores = new ArrayList<>();
-    private RouterConfig config;
-
-    @AfterEach
-    void closeStores() {
-        stores.forEach(OrderStore::close);
-        stores.clear();
-    }
 
     @Test
     void theFolderOfEachReleaseOpensWhole() throws IOException {
@@ -187,17 +165,6 @@ class StoredFormatsTest {
         return text.toString();
     }
 
-    /** All that follows must then be read from the log. */
-    private Routers.Node restartWithNoSnapshots(Routers routers, Path home, String yaml) throws IOException {
-        Routers.Node router = routers.nodes.get(0);
-        router.host.kill();
-        closeStores();
-        config = config(home, yaml);
-        router.start();
-        routers.awaitReady();
-        return router;
-    }
-
     private void write(Path home, Path zip) throws IOException {
         config = config(home, CONFIG + "snapshotEntries: 20\n");
         ClusterInit.inPlace(config);
@@ -225,45 +192,6 @@ class StoredFormatsTest {
             routers.trade("o" + n, n);
             routers.runFor(pauseMillis);
         }
-    }
-
-    private void pack(Machine machine, Path zip) throws IOException {
-        Disk disk = machine.start().disk();
-        Files.createDirectories(zip.getParent());
-        Files.deleteIfExists(zip);
-        try (FileSystem into = FileSystems.newFileSystem(zip, Map.of("create", true))) {
-            Path data = config.dataDir(0);
-            for (Path file : filesIn(data)) {
-                // RocksDB's own log and settings name this machine's paths, and it needs neither.
-                if (!file.getFileName().toString().matches("LOG.*|OPTIONS.*")) {
-                    put(into.getPath(data.relativize(file).toString()), Files.readAllBytes(file));
-                }
-            }
-            for (Path file : machine.disk().files()) {
-                try (Disk.File stored = disk.open(file)) {
-                    ByteBuffer bytes = ByteBuffer.allocate((int) stored.size());
-                    stored.read(bytes, 0);
-                    put(into.getPath(data.relativize(file).toString()), bytes.array());
-                }
-            }
-        }
-    }
-
-    private Routers open(Path zip, Path home, String yaml) throws IOException {
-        config = config(home, yaml);
-        try (FileSystem from = FileSystems.newFileSystem(zip)) {
-            for (Path file : filesIn(from.getPath(""))) {
-                put(config.dataDir(0).resolve(file.toString()), Files.readAllBytes(file));
-            }
-        }
-        assertThat(filesIn(config.dataDir(0))).anyMatch(file -> file.endsWith("raft/snapshot"));
-        Routers routers = start();
-        Disk disk = routers.nodes.get(0).host.disk();
-        assertThat(StandardCharsets.UTF_8
-                        .decode(WholeFiles.read(disk, config.dataDir(0).resolve("identity")))
-                        .toString())
-                .startsWith("crossvenue data folder, version 4\n");
-        return routers;
     }
 
     private void check(Path zip, Path home) throws IOException {
@@ -299,41 +227,7 @@ class StoredFormatsTest {
                 .containsExactly(next);
     }
 
-    /** RocksDB works in the real data folder, and all else in a copy of it on the virtual disk. */
-    private Routers start() throws IOException {
-        Routers routers = new Routers(1, id -> config.settings(id), host -> archive -> {
-            stores.add(OrderStore.ROCKSDB.open(archive));
-            return stores.get(stores.size() - 1);
-        });
-        Disk disk = routers.nodes.get(0).machine.start().disk();
-        for (Path file : filesIn(config.dataDir(0))) {
-            try (Disk.File copy = disk.open(file)) {
-                copy.write(ByteBuffer.wrap(Files.readAllBytes(file)), 0);
-            }
-        }
-        routers.nodes.get(0).start();
-        routers.venueContracts = 10;
-        routers.startVenue();
-        routers.awaitReady();
-        return routers;
-    }
-
-    private static RouterConfig config(Path home, String yaml) throws IOException {
-        return RouterConfig.read(Files.writeString(Files.createDirectories(home).resolve("cluster.yaml"), yaml));
-    }
-
     private static OrderRef ref(String clientOrderId) {
         return new OrderRef.ByKey(key(clientOrderId));
-    }
-
-    private static void put(Path file, byte[] bytes) throws IOException {
-        Files.createDirectories(file.toAbsolutePath().getParent());
-        Files.write(file, bytes);
-    }
-
-    private static List<Path> filesIn(Path folder) throws IOException {
-        try (Stream<Path> all = Files.walk(folder)) {
-            return all.filter(Files::isRegularFile).sorted().toList();
-        }
     }
 }
