@@ -4,6 +4,8 @@ import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
@@ -116,7 +118,8 @@ class CorrectionReportsTest {
     @Test
     void aLateFillIsATradeThatLeavesTheOrderEnded() {
         cluster.route("a", "birch", 5_000, 60);
-        cluster.apply(new Command.SettleByHand(new Command.Settle(1, "K001-2", List.of(), "olga", "by phone"), false));
+        cluster.apply(new CorrectionCommand.SettleByHand(
+                new OrderEdit.Settle(1, "K001-2", List.of(), "olga", "by phone"), false));
         alice.take();
 
         correct("K001-2", 25, new Execution("late", 5_000, 25, 0));
@@ -129,7 +132,8 @@ class CorrectionReportsTest {
     void aFillThatTheVenueEnlargesKeepsItsExecIdToItselfAndIsBustedWhole() {
         cluster.route("a", "birch", 5_000, 60);
         List<Execution> given = List.of(new Execution("x", 5_000, 10, 0));
-        cluster.apply(new Command.SettleByHand(new Command.Settle(1, "K001-2", given, "olga", "by phone"), false));
+        cluster.apply(new CorrectionCommand.SettleByHand(
+                new OrderEdit.Settle(1, "K001-2", given, "olga", "by phone"), false));
 
         correct("K001-2", 25, new Execution("x", 5_000, 25, 0));
         correct(
@@ -145,9 +149,9 @@ class CorrectionReportsTest {
 
     @Test
     void aHeldOrderIsSuspendedWithEachNewReason() {
-        cluster.apply(new Command.MarkHeld(1, Hold.VENUES_HALTED));
-        cluster.apply(new Command.MarkHeld(1, Hold.NO_VENUE));
-        cluster.apply(new Command.MarkHeld(1, null));
+        cluster.apply(new OrderEdit.MarkHeld(1, Hold.VENUES_HALTED));
+        cluster.apply(new OrderEdit.MarkHeld(1, Hold.NO_VENUE));
+        cluster.apply(new OrderEdit.MarkHeld(1, null));
 
         assertThat(alice.heard(150, 378, 39, 58))
                 .containsExactly(
@@ -158,12 +162,12 @@ class CorrectionReportsTest {
 
     @Test
     void anOrderThatWentOnWhileItsTraderWasAwayIsSaidToHaveResumed() {
-        cluster.apply(new Command.MarkHeld(1, Hold.VENUES_HALTED));
+        cluster.apply(new OrderEdit.MarkHeld(1, Hold.VENUES_HALTED));
         bench.settle();
         alice.hangUp();
         for (int i = 0; i < 100; i++) {
-            cluster.apply(new Command.MarkHeld(1, Hold.NO_VENUE));
-            cluster.apply(new Command.MarkHeld(1, null));
+            cluster.apply(new OrderEdit.MarkHeld(1, Hold.NO_VENUE));
+            cluster.apply(new OrderEdit.MarkHeld(1, null));
         }
 
         assertThat(bench.logOn("alice", alice.cursor).heard(150, 39, 58)).containsExactly("150=D 39=1 58=resumed");
@@ -206,6 +210,6 @@ class CorrectionReportsTest {
 
     private void correct(String childId, long filled, Execution execution) {
         Command.Report report = new Command.Report(1, childId, ChildState.FILLED, filled, List.of(execution), 0, "");
-        cluster.apply(cluster.named("a").isFinal() ? new Command.Correct(report, null, 0) : report);
+        cluster.apply(cluster.named("a").isFinal() ? new CorrectionCommand.Correct(report, null, 0) : report);
     }
 }

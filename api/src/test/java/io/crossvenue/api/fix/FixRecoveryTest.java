@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -117,7 +117,7 @@ class FixRecoveryTest {
         int orders = TradingSession.OPENING_ORDERS_MAX + 10;
         for (int i = 0; i < orders; i++) {
             cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
-            cluster.apply(new Command.StopOrder(4 + i, Stop.EXPIRY, ""));
+            cluster.apply(new OrderEdit.StopOrder(4 + i, Stop.EXPIRY, ""));
         }
         bench.pass(120);
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -165,7 +167,7 @@ class FuzzTest {
                     present.send(random.nextInt(4) == 0 ? "F" : "H", "11=c" + step + "|41=" + id + "|55=RAIN|54=1");
                 case 4 ->
                     cluster.all()
-                            .forEach(order -> cluster.apply(new Command.MarkHeld(
+                            .forEach(order -> cluster.apply(new OrderEdit.MarkHeld(
                                     order.number(),
                                     random.nextBoolean() ? null : pick(random, List.of(Hold.values())))));
                 case 5 -> bust(random, "b" + step);
@@ -226,7 +228,7 @@ class FuzzTest {
                     new Restatement(id, true, 0));
             Command.Report report =
                     new Command.Report(order.number(), child.id(), child.state(), child.filled(), List.of(bust), 0, "");
-            cluster.apply(order.isFinal() ? new Command.Correct(report, null, 0) : report);
+            cluster.apply(order.isFinal() ? new CorrectionCommand.Correct(report, null, 0) : report);
         }
     }
 

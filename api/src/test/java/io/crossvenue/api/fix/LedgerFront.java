@@ -13,8 +13,12 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.SessionCommand;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
@@ -133,7 +137,7 @@ final class LedgerFront implements Front {
 
     LedgerFront(Loop loop) {
         this.loop = loop;
-        apply(new Command.AdoptRules(LedgerRules.CURRENT));
+        apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         revise(new DeskChange.Together(List.of(
                 new DeskChange.PutVenues(Stream.of("alder", "birch")
@@ -166,7 +170,7 @@ final class LedgerFront implements Front {
     }
 
     void revise(DeskChange change) {
-        apply(new Command.Revise(new Revision(desk().revision() + 1, desk().revision(), "olga", 0, change)));
+        apply(new DeskCommand.Revise(new Revision(desk().revision() + 1, desk().revision(), "olga", 0, change)));
         deskListeners.forEach(loop::execute);
     }
 
@@ -198,11 +202,11 @@ final class LedgerFront implements Front {
 
     /** The order keeps as little of its past as it can. */
     void trim(String clientOrderId) {
-        apply(new Command.Trim(named(clientOrderId).number(), 1, 1));
+        apply(new OrderEdit.Trim(named(clientOrderId).number(), 1, 1));
     }
 
     void stop(String clientOrderId, Stop why) {
-        apply(new Command.StopOrder(named(clientOrderId).number(), why, ""));
+        apply(new OrderEdit.StopOrder(named(clientOrderId).number(), why, ""));
     }
 
     boolean apply(Command command) {
@@ -324,7 +328,7 @@ final class LedgerFront implements Front {
         submitted.putIfAbsent(key.clientOrderId(), terms);
         return change(() -> {
             requireLeader(key);
-            apply(new Command.AdvanceClock(loop.wallMicros()));
+            apply(new ShardCommand.AdvanceClock(loop.wallMicros()));
             boolean changed = apply(untagged(key, terms));
             Order order = ledger.orders().byKey(key);
             if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {
@@ -341,7 +345,7 @@ final class LedgerFront implements Front {
             if (order == null && tombstonesFull) {
                 throw new Refusal(Refusal.Kind.UNAVAILABLE, "no room");
             } else if (order == null) {
-                apply(new Command.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
+                apply(new SessionCommand.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
                 throw historyLost && terms == null
                         ? new Refusal(Refusal.Kind.FORGOTTEN, "history was lost")
                         : Tombstones.refusal();
@@ -357,7 +361,7 @@ final class LedgerFront implements Front {
         }
         return call(() -> {
             Order order = find(viewer, ref);
-            apply(new Command.StopOrder(order.number(), Stop.TRADER, "", cancelId));
+            apply(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "", cancelId));
             return new Accepted(find(viewer, ref), !order.isFinal());
         });
     }
@@ -424,7 +428,7 @@ final class LedgerFront implements Front {
     public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
         return sessionCall(() -> {
             FixSession was = ledger.session(id);
-            apply(new Command.OpenSession(id, connection, reset));
+            apply(new SessionCommand.OpenSession(id, connection, reset));
             return was;
         });
     }
@@ -432,14 +436,14 @@ final class LedgerFront implements Front {
     @Override
     public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
         return sessionCall(() -> {
-            apply(new Command.SaveSessions(sessions));
+            apply(new SessionCommand.SaveSessions(sessions));
             return ledger.displaced(sessions);
         });
     }
 
     @Override
     public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
-        return sessionCall(() -> apply(new Command.SaveRefusedNames(names)));
+        return sessionCall(() -> apply(new SessionCommand.SaveRefusedNames(names)));
     }
 
     @Override

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -89,7 +89,7 @@ class OrderEntryTest {
     void aPausedOrderIsSuspendedUntilItsVenueAnswers() {
         alice.send("D", "11=a|" + BUY_100);
         cluster.route("a", "alder", 5_000, 60);
-        cluster.apply(new Command.MarkUnanswered(1, true));
+        cluster.apply(new OrderEdit.MarkUnanswered(1, true));
         cluster.report("a", ChildState.LOST, 0, 0);
 
         assertThat(alice.heard(150, 39)).containsExactly("150=0 39=0", "150=9 39=9", "150=D 39=0");

@@ -8,6 +8,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.ChildState;
@@ -380,7 +381,7 @@ class StockEngineTest {
 
     @Test
     void aSessionThatAnAbandonedLogonHasTakenOverTellsNoRefusalThatItCannotSave() {
-        cluster.apply(new Command.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
+        cluster.apply(new SessionCommand.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
         alice.take();
         bench.failNext(1, Refusal.Kind.NOT_ALLOWED, false);
 
@@ -453,7 +454,7 @@ class StockEngineTest {
         bench.pass(40);
         disconnect(false);
         long order = nextOut++;
-        cluster.apply(new Command.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
+        cluster.apply(new SessionCommand.OpenSession(new FixSession.Id("alice", "alice"), 2, false));
         nextIn++;
 
         logOnAgain();

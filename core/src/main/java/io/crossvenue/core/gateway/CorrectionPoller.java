@@ -84,7 +84,7 @@ public final class CorrectionPoller {
         } else {
             // Queries may stay scarce all day, so this one now takes its turn with the urgent ones.
             pollAfter(EVERY_NS);
-            poller.scheduler.askAside(this, () -> send(session));
+            poller.scheduler.queueSideQuery(this, () -> send(session));
         }
     }
 

@@ -129,13 +129,13 @@ public final class Gateway {
 
     /** Cancels a stray, and asks about it for as long as its owner wants. */
     public void chase(Stray stray, StrayInquiry.Owner owner) {
-        poller.asides.open(new StrayInquiry(time, poller, stray, owner));
+        poller.sideInquiries.open(new StrayInquiry(time, poller, stray, owner));
     }
 
     /** {@code held} gives the child as the ledger holds it at the time, or null once its order has left memory. */
     public void askIfLive(
             Terms terms, Child child, Supplier<@Nullable Child> held, Consumer<LiveInquiry.Obstacle> then) {
-        poller.asides.open(new LiveInquiry(time, poller, terms, child, held, then));
+        poller.sideInquiries.open(new LiveInquiry(time, poller, terms, child, held, then));
     }
 
     public CorrectionPoller corrections() {

@@ -128,7 +128,7 @@ public final class LiveInquiry extends SideInquiry {
     }
 
     private void end(Obstacle obstacle) {
-        poller.asides.close(this);
+        poller.sideInquiries.close(this);
         then.accept(obstacle);
     }
 }

@@ -63,14 +63,14 @@ final class MessageScheduler {
     private final Map<String, Runnable> strayCancels = new LinkedHashMap<>();
 
     /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
-    private final Map<Object, Runnable> asides = new LinkedHashMap<>();
+    private final Map<Object, Runnable> sideQueries = new LinkedHashMap<>();
 
     private int unwritten;
 
     /** If a cancel's answer is lost, the query that follows frees its place. */
     private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
 
-    private boolean asidesTurn = true;
+    private boolean sideQueriesTurn = true;
     private @Nullable Runnable page;
     private double keptFromPage;
     private LearnedLimit messages;
@@ -172,13 +172,13 @@ final class MessageScheduler {
         pump();
     }
 
-    void askAside(Object subject, Runnable send) {
-        asides.put(subject, send);
+    void queueSideQuery(Object subject, Runnable send) {
+        sideQueries.put(subject, send);
         pump();
     }
 
-    boolean waitsToAskAside(Object subject) {
-        return asides.containsKey(subject);
+    boolean hasSideQueryQueued(Object subject) {
+        return sideQueries.containsKey(subject);
     }
 
     void forgetPage() {
@@ -218,7 +218,7 @@ final class MessageScheduler {
         stuck.clear();
         sweeps.clear();
         strayCancels.clear();
-        asides.clear();
+        sideQueries.clear();
         forgetPage();
     }
 
@@ -243,9 +243,9 @@ final class MessageScheduler {
             forgetPage();
             sendPage.run();
         }
-        while (!asides.isEmpty() && (asidesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
-            asidesTurn = false;
-            first(asides.values()).run();
+        while (!sideQueries.isEmpty() && (sideQueriesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
+            sideQueriesTurn = false;
+            first(sideQueries.values()).run();
         }
         while (!urgent.isEmpty() && takeQuery(0, now)) {
             askFirst(urgent, false);
@@ -260,7 +260,7 @@ final class MessageScheduler {
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
                 && page == null
-                && asides.isEmpty()
+                && sideQueries.isEmpty()
                 && urgent.isEmpty()
                 && stuck.isEmpty()
                 && sweeps.isEmpty();
@@ -274,7 +274,7 @@ final class MessageScheduler {
     }
 
     private void askFirst(Set<ChildWatch> waiting, boolean ofStuckShare) {
-        asidesTurn = true;
+        sideQueriesTurn = true;
         sendQuery.send(first(waiting), ofStuckShare);
     }
 

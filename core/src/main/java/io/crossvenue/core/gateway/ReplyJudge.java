@@ -56,7 +56,7 @@ final class ReplyJudge {
         } else if (watch != null) {
             notFound(watch, (VenueReport.NotFound) report);
         }
-        poller.asides.heard(report);
+        poller.sideInquiries.heard(report);
     }
 
     /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */

@@ -67,12 +67,12 @@ final class SideInquiries {
         VenueConnection current = poller.session();
         ChildWatch watch = poller.watch(child.childId());
         boolean written = watch == null || watch.boundTo == null;
-        boolean tooSoon = inquiry.cancels() && !afresh && poller.scheduler.waitsToAskAside(child);
+        boolean tooSoon = inquiry.cancels() && !afresh && poller.scheduler.hasSideQueryQueued(child);
         if (current != null && written && !tooSoon) {
             if (inquiry.cancels()) {
                 poller.scheduler.cancelStray(child.childId(), () -> current.cancel(child));
             }
-            poller.scheduler.askAside(child, () -> poller.query(inquiry, current, child.size()));
+            poller.scheduler.queueSideQuery(child, () -> poller.query(inquiry, current, child.size()));
         }
         inquiry.alarm = time.after(inquiry.delayNs(), () -> ask(inquiry, false));
     }

@@ -35,7 +35,7 @@ final class StatusPoller {
     final MessageScheduler scheduler;
     final RestingChildren resting;
     final ChildCancels cancels;
-    final SideInquiries asides;
+    final SideInquiries sideInquiries;
 
     /** When the venue last sent anything, if only a heartbeat. */
     long contactNs;
@@ -74,7 +74,7 @@ final class StatusPoller {
         finality = new VenueFinality(venue.finality(), this::guarantees, () -> listener.alwaysOrdered(venue.name()));
         health = new VenueHealth(time, timing);
         cancels = new ChildCancels(time, this, listener);
-        asides = new SideInquiries(time, this);
+        sideInquiries = new SideInquiries(time, this);
         scheduler = new MessageScheduler(time, venue, shards, health, cancels::send, this::sendQuery);
         resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
         contactNs = time.nowNs(); // An earlier leader may have heard from the venue a moment ago.
@@ -258,7 +258,7 @@ final class StatusPoller {
         cancels.connected(written);
         written.forEach(this::askNow);
         boolean listWanted = resting.connected(connection.guarantees().listsOrders());
-        asides.connected();
+        sideInquiries.connected();
         return listWanted;
     }
 

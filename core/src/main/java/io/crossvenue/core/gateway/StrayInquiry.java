@@ -47,7 +47,7 @@ public final class StrayInquiry extends SideInquiry {
     boolean goesOn() {
         boolean wanted = owner.stillWanted();
         if (!wanted) {
-            poller.asides.close(this);
+            poller.sideInquiries.close(this);
         }
         return wanted;
     }
@@ -98,6 +98,6 @@ public final class StrayInquiry extends SideInquiry {
 
     private void restart() {
         sinceNs = time.nowNs();
-        poller.asides.askAfresh(this);
+        poller.sideInquiries.askAfresh(this);
     }
 }

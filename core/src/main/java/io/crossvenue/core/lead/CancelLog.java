@@ -2,8 +2,9 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
@@ -53,7 +54,7 @@ final class CancelLog {
                     .add(() -> log(number, venue, childId, send));
             return;
         }
-        proposals.propose(new Command.CancelChild(number, childId));
+        proposals.propose(new HistoryCommand.CancelChild(number, childId));
         whenCommitted.accept(send);
     }
 
@@ -83,7 +84,7 @@ final class CancelLog {
     }
 
     void logReduction(long number, String childId, long size, Runnable send) {
-        proposals.propose(new Command.ReduceChild(number, childId, size));
+        proposals.propose(new OrderEdit.ReduceChild(number, childId, size));
         whenCommitted.accept(send);
     }
 
@@ -92,10 +93,10 @@ final class CancelLog {
         History history = proposals.ledger().history();
         if (size < child.intent().leastSize()
                 && order.number() <= Math.max(history.restart().ordersThrough(), history.lostThrough())
-                && proposals.propose(new Command.ReduceChild(order.number(), child.id(), size))
+                && proposals.propose(new OrderEdit.ReduceChild(order.number(), child.id(), size))
                 && order.stop() == null
                 && proposals.ledger().kills().by(order) == null) {
-            proposals.propose(new Command.HistoryLost(
+            proposals.propose(new HistoryCommand.HistoryLost(
                     0,
                     0,
                     child.venue() + " has reduced " + child.id() + " to " + size
@@ -113,13 +114,13 @@ final class CancelLog {
             return;
         }
         if (!history.cancelMayBeUnlogged(order, child.venue())) {
-            proposals.propose(new Command.UnloggedCancel(child.venue(), child.id()));
+            proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
         } else if (order.amending() == null) {
             // It was a move, a pull, or a trader's cancel made after a backup. Ending the order is safe in each case.
             Stop stop = history.awaits(order, child.venue()) ? Stop.TRADER : Stop.OPERATOR;
-            proposals.propose(new Command.StopOrder(order.number(), stop, ""));
+            proposals.propose(new OrderEdit.StopOrder(order.number(), stop, ""));
         } else {
-            proposals.propose(new Command.CancelChild(order.number(), child.id()));
+            proposals.propose(new HistoryCommand.CancelChild(order.number(), child.id()));
         }
     }
 }

@@ -6,7 +6,12 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -63,7 +68,7 @@ final class ChildReports implements Gateway.Listener {
 
     void stopIfOutgrown(Order order) {
         if (order.isLarge() && !listener.mayGrow(order)) {
-            proposals.propose(new Command.StopOrder(order.number(), Stop.FILL_CAP, ""));
+            proposals.propose(new OrderEdit.StopOrder(order.number(), Stop.FILL_CAP, ""));
         }
     }
 
@@ -76,7 +81,7 @@ final class ChildReports implements Gateway.Listener {
             return null;
         }
         if (report.tellsOfTrade() && order.hasTrimmed(venue, report.childId())) {
-            proposals.propose(new Command.Reinstate(number, venue, report.childId()));
+            proposals.propose(new OrderEdit.Reinstate(number, venue, report.childId()));
             order = proposals.order(number);
         }
         Child before = order.child(report.childId());
@@ -120,7 +125,7 @@ final class ChildReports implements Gateway.Listener {
     @Override
     public boolean reduced(long number, String childId, long size) {
         Order before = proposals.ledger().orders().byNumber(number);
-        if (before == null || !proposals.propose(new Command.ChildReduced(number, childId, size))) {
+        if (before == null || !proposals.propose(new OrderEdit.ChildReduced(number, childId, size))) {
             return false;
         }
         listener.count(RoutingEvent.CHILD_REDUCED);
@@ -147,14 +152,14 @@ final class ChildReports implements Gateway.Listener {
     public void absent(long number, String childId, int queries) {
         withChild(number, childId, (order, child) -> {
             routing.effects.absent(order, child);
-            proposals.propose(new Command.MarkAbsent(number, childId, queries));
+            proposals.propose(new OrderEdit.MarkAbsent(number, childId, queries));
         });
     }
 
     @Override
     public void untrustworthy(String venue, String childId, String how) {
         if (proposals.ledger().quarantine(venue).isEmpty()) {
-            proposals.propose(new Command.Contradicted(venue, childId, how));
+            proposals.propose(new CorrectionCommand.Contradicted(venue, childId, how));
         }
     }
 

@@ -7,7 +7,9 @@ import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.StrayInquiry;
+import io.crossvenue.core.lead.routing.ChildEnds;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.LateNews;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Trimming;
@@ -68,7 +70,7 @@ final class CorrectionHandler {
         return order.isFinal() || (child != null && child.settledByHand());
     }
 
-    void settleByHand(Command.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
+    void settleByHand(CorrectionCommand.SettleByHand command, Consumer<@Nullable Refusal> outcome) {
         Order order = proposals.order(command.settle().order());
         Child child = order.child(command.settle().childId());
         if (child == null || child.settled()) {
@@ -107,7 +109,7 @@ final class CorrectionHandler {
             @Override
             public boolean stillWanted() {
                 if (time.wallMicros() - stray.sinceMicros() > STRAY_LIFE_MICROS) {
-                    proposals.propose(new Command.ForgetStray(childId));
+                    proposals.propose(new CorrectionCommand.ForgetStray(childId));
                 }
                 return ledger().followUps().strays().containsKey(childId);
             }
@@ -119,7 +121,7 @@ final class CorrectionHandler {
 
             @Override
             public void notFound() {
-                proposals.propose(new Command.StrayNotFound(childId));
+                proposals.propose(new CorrectionCommand.StrayNotFound(childId));
             }
         });
     }
@@ -144,7 +146,7 @@ final class CorrectionHandler {
                             VenueReport.Trouble.NONE,
                             "not found"));
         } else {
-            proposals.propose(new Command.ForgetStray(child.id()));
+            proposals.propose(new CorrectionCommand.ForgetStray(child.id()));
         }
     }
 
@@ -184,7 +186,7 @@ final class CorrectionHandler {
                 long from = cursor();
                 bookAll(venue, oneForEachChild(page.reports()), () -> {
                     if (from == cursor()) { // Otherwise the list is being read again from its start.
-                        proposals.propose(new Command.CorrectionsRead(venue, page.cursor()));
+                        proposals.propose(new CorrectionCommand.CorrectionsRead(venue, page.cursor()));
                         done.run();
                     }
                 });
@@ -256,9 +258,10 @@ final class CorrectionHandler {
         if (!late(order, report.childId())) {
             gateways.apply(venue).learn(report);
         } else if (!found.archived || OrderSlices.fitsOneEntry(order)) {
-            proposals.propose(new Command.Correct(command, found.archived ? order : null, found.through, true, venue));
+            proposals.propose(
+                    new CorrectionCommand.Correct(command, found.archived ? order : null, found.through, true, venue));
         } else if (staging.staged(order)) {
-            proposals.propose(new Command.Correct(command, null, found.through, true, venue));
+            proposals.propose(new CorrectionCommand.Correct(command, null, found.through, true, venue));
         } else if (LateNews.isNews(ledger(), order, command)) {
             staging.stage(order, () -> bookAll(venue, List.of(report), done));
             return;

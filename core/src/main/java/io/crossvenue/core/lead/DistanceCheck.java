@@ -1,6 +1,9 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.liquidity.MarketMemory;
+import io.crossvenue.core.lead.liquidity.MarketPrice;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;

@@ -1,6 +1,8 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.lead.expiry.NearestFirst;
+import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;
 
@@ -88,7 +90,7 @@ final class KillSwitches {
 
     private void sweep() {
         inStep = true;
-        proposals.propose(new Command.SweepKills(ORDERS_PER_STEP));
+        proposals.propose(new DeskCommand.SweepKills(ORDERS_PER_STEP));
         inStep = false;
     }
 }

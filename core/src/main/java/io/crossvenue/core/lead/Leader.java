@@ -8,11 +8,23 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.QueryPace;
+import io.crossvenue.core.lead.expiry.NearestFirst;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.HeldTime;
+import io.crossvenue.core.lead.jobs.OrderWalk;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.liquidity.MarketMemory;
+import io.crossvenue.core.lead.resting.RestingOrders;
+import io.crossvenue.core.lead.routing.Routing;
+import io.crossvenue.core.lead.routing.SteppingAside;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.RiskCheck;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -188,8 +200,8 @@ public final class Leader {
             toWatch = toInherit;
             restingOrders.start();
             new MarketMemory(proposals, liquidity, time).start();
-            proposals.propose(new Command.SliceKills(true));
-            proposals.propose(new Command.AdoptRules(LedgerRules.CURRENT));
+            proposals.propose(new DeskCommand.SliceKills(true));
+            proposals.propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {
@@ -254,7 +266,7 @@ public final class Leader {
     }
 
     /** Asks the child's venue first, and then gives the refusal, or null if the settlement has been proposed. */
-    public void settleByHand(Command.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
+    public void settleByHand(CorrectionCommand.SettleByHand settle, Consumer<@Nullable Refusal> outcome) {
         corrections.settleByHand(settle, outcome);
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.correction.OrderSlices;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,7 +42,7 @@ final class OrderStaging {
         if (slice == null) {
             Objects.requireNonNull(waiting.remove(archived.number())).forEach(Runnable::run);
         } else {
-            proposals.propose(new Command.StageOrder(slice));
+            proposals.propose(new CorrectionCommand.StageOrder(slice));
             whenCommitted.accept(() -> proposeNext(archived));
         }
     }

@@ -15,7 +15,7 @@ import java.util.Objects;
  * in order or not at all, so that copy is exactly what the replicas will hold, and planning need not wait for commits.
  * Nothing in it may be told to anyone.
  */
-final class Proposals {
+public final class Proposals {
     /** Commands share an entry's time for no longer than this, however long a starved or paused leader takes to log them. */
     private static final long SHARED_MICROS = 50_000;
 
@@ -42,18 +42,18 @@ final class Proposals {
     }
 
     /** The ledger as it will be. */
-    Ledger ledger() {
+    public Ledger ledger() {
         return ahead;
     }
 
     /** The time that the replicas will apply the next command with. */
-    long atMicros() {
+    public long atMicros() {
         long now = time.wallMicros();
         return batch.isEmpty() || Math.abs(now - batchMicros) > SHARED_MICROS ? now : batchMicros;
     }
 
     /** Returns whether the command changes anything, and logs it only if so. Throws the ledger's {@link Refusal}. */
-    boolean propose(Command command) {
+    public boolean propose(Command command) {
         Invariant.check(begun, "a standby proposed a command");
         long atMicros = atMicros();
         if (!ahead.apply(command, atMicros)) {
@@ -72,7 +72,7 @@ final class Proposals {
         return batch.isEmpty();
     }
 
-    Order order(long number) {
+    public Order order(long number) {
         return Objects.requireNonNull(ahead.orders().byNumber(number));
     }
 

@@ -2,6 +2,10 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.QuietChildren;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.resting.ReservedPrices;
+import io.crossvenue.core.lead.resting.RestingOrders;
+import io.crossvenue.core.lead.routing.OrderWork;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;

@@ -32,13 +32,13 @@ final class DeskRevisions {
         return staging;
     }
 
-    boolean stage(Command.StageDesk stage) {
+    boolean stage(DeskCommand.StageDesk stage) {
         DeskStaging before = staging;
         staging = staging.plus(stage.token(), stage.index(), stage.slice());
         return !staging.equals(before);
     }
 
-    boolean adopt(Command.AdoptDesk adopt, long atMicros) {
+    boolean adopt(DeskCommand.AdoptDesk adopt, long atMicros) {
         Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()));
         staging = DeskStaging.NONE;
         return replace(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);

@@ -20,8 +20,8 @@ public final class HandSettlement {
     private HandSettlement() {}
 
     /** Changes the draft, or throws a {@link Refusal}. Returns what was done, for the alerts. */
-    static Note apply(Ledger ledger, OrderDraft draft, Command.SettleByHand command) {
-        Command.Settle settle = command.settle();
+    static Note apply(Ledger ledger, OrderDraft draft, CorrectionCommand.SettleByHand command) {
+        OrderEdit.Settle settle = command.settle();
         Child child = draft.child(settle.childId());
         VenueTerms venue = Objects.requireNonNull(ledger.desk().venue(child.venue()));
         Refusal.require(
@@ -43,8 +43,8 @@ public final class HandSettlement {
     }
 
     /** Whether the same operator has already settled the child with just these fills and this note, and to the same effect. */
-    public static boolean isRepeat(Order order, Command.SettleByHand command) {
-        Command.Settle settle = command.settle();
+    public static boolean isRepeat(Order order, CorrectionCommand.SettleByHand command) {
+        OrderEdit.Settle settle = command.settle();
         Set<String> ids = settle.executions().stream().map(Execution::execId).collect(Collectors.toSet());
         Child child = order.child(settle.childId());
         return child != null

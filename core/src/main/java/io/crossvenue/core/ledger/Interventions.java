@@ -123,7 +123,7 @@ final class Interventions {
     }
 
     /** Returns what was done, for the alerts. Only if {@code totalInDoubt} may the fills come to less than the venue's total. */
-    static Note settleByHand(OrderDraft draft, Command.Settle settle, boolean totalInDoubt) {
+    static Note settleByHand(OrderDraft draft, OrderEdit.Settle settle, boolean totalInDoubt) {
         Child child = draft.child(settle.childId());
         conflictIf(child.settled(), child.id() + " is already settled");
         ReportMerge fills = new ReportMerge(
@@ -174,7 +174,7 @@ final class Interventions {
         return !draft.old.isFinal() && why != draft.old.hold();
     }
 
-    static boolean spare(OrderDraft draft, String note, LedgerRules rules) {
+    static boolean raiseChildCap(OrderDraft draft, String note, LedgerRules rules) {
         draft.childrenMax = Math.min(draft.childrenMax + 1, childrenMax(rules));
         return annotate(draft, note);
     }

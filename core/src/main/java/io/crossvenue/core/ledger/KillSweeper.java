@@ -31,7 +31,7 @@ final class KillSweeper {
     }
 
     /** Returns whether that is new. */
-    boolean slice(Command.SliceKills slice) {
+    boolean slice(DeskCommand.SliceKills slice) {
         KillSweeps before = kills;
         kills = new KillSweeps(true, kills.sweeps(), kills.lossesSliced() || slice.losses());
         return !kills.equals(before);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * child and no amendment. A sweep goes on when its switch is turned off. It is stored, so components are only ever added,
  * at the end.
  *
- * @param sliced false until {@link Command.SliceKills}: in older logs a switch stopped all its orders in one step
+ * @param sliced false until {@link DeskCommand.SliceKills}: in older logs a switch stopped all its orders in one step
  * @param sweeps in the order of their next turns, and at most one for a switch
  * @param lossesSliced the same as {@code sliced}, for a loss of history
  */

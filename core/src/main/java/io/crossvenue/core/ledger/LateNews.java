@@ -28,7 +28,7 @@ public final class LateNews {
         return followUps;
     }
 
-    boolean settleByHand(Command.SettleByHand command, long atMicros) {
+    boolean settleByHand(CorrectionCommand.SettleByHand command, long atMicros) {
         OrderDraft draft = ledger.draft(command.settle().order(), atMicros);
         ledger.alert(HandSettlement.apply(ledger, draft, command));
         Order order = draft.build();
@@ -42,7 +42,7 @@ public final class LateNews {
         return true;
     }
 
-    boolean correct(Command.Correct command, long atMicros) {
+    boolean correct(CorrectionCommand.Correct command, long atMicros) {
         Command.Report report = command.report();
         Order staged = followUps.staged().get(OrderIds.parentOf(report.childId()));
         Order given = command.archived() == null ? staged : command.archived();

@@ -131,7 +131,7 @@ public final class Ledger {
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
         history = new HistoryIntegrity(
-                new HistoryCommands(this), Objects.requireNonNullElse(state.history(), HistoryState.NONE));
+                new HistoryOwner(this), Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
         remember(state.markets());
         alerts = state.alerts();
@@ -287,82 +287,30 @@ public final class Ledger {
 
     /** Returns whether anything changed, or throws a {@link Refusal}. */
     public boolean apply(Command command, long atMicros) {
-        if (command instanceof Command.Report report) {
-            return report(draft(report.order(), atMicros), report);
-        } else if (command instanceof Command.Route route) {
-            return route(draft(route.order(), atMicros), route.intent());
-        } else if (command instanceof Command.Submit submit) {
-            return submit(submit, atMicros);
-        } else if (command instanceof Command.Alert alert) {
-            alert(new Note(atMicros, alert.by(), alert.text()));
-            return true;
-        } else if (command instanceof Command.Amend amend) {
-            return amend(draft(amend.order(), atMicros), amend);
-        } else if (command instanceof Command.SettleByHand byHand) {
-            return late.settleByHand(byHand, atMicros);
-        } else if (command instanceof Command.Correct correct) {
-            return late.correct(correct, atMicros);
-        } else if (command instanceof Command.StageOrder stage) {
-            return late.stage(stage.slice());
-        } else if (command instanceof Command.StrayNotFound absent) {
-            return late.notFound(absent.childId());
-        } else if (command instanceof Command.ForgetStray forget) {
-            return late.follow(forget.childId(), null);
-        } else if (command instanceof Command.CorrectionsRead read) {
-            return late.read(read.venue(), read.cursor());
-        } else if (command instanceof Command.RememberMarkets seen) {
-            remember(seen.markets());
-            return true;
-        } else if (command instanceof Command.Revise revise) {
-            return revisions.revise(revise.revision(), atMicros);
-        } else if (command instanceof Command.TakeStop take) {
-            return revisions.take(take.stop(), atMicros);
-        } else if (command instanceof Command.StageDesk stage) {
-            return revisions.stage(stage);
-        } else if (command instanceof Command.AdoptDesk adopt) {
-            return revisions.adopt(adopt, atMicros);
-        } else if (command instanceof Command.AdvanceClock advance) {
-            return advanceClock(advance.toMicros());
-        } else if (command instanceof Command.SetTombstone set) {
-            advanceClock(tombstones.set(set.tombstone(), atMicros));
-            return true;
-        } else if (command instanceof Command.OpenSession open) {
-            return sessions.open(open.id(), open.connection(), open.reset(), rules.atLeast(LedgerRules.FROM_0_4));
-        } else if (command instanceof Command.SaveSessions save) {
-            return sessions.save(save.sessions());
-        } else if (command instanceof Command.SaveRefusedNames save) {
-            save.names().forEach(refusedNames::add);
-            return true;
-        } else if (command instanceof Command.OfHistory step) {
-            return HistoryCommands.apply(history, orders, step, atMicros);
-        } else if (command instanceof Command.SliceKills slice) {
-            return sweeper.slice(slice);
-        } else if (command instanceof Command.AdoptRules adopt) {
-            boolean newer = !rules.atLeast(adopt.rules());
-            if (newer && rules == LedgerRules.UP_TO_0_3) {
-                history.earlierLossesAreUnnamed();
-            }
-            rules = newer ? adopt.rules() : rules;
-            return newer;
-        } else if (command instanceof Command.SweepKills sweep) {
-            return sweeper.sweep(sweep.orders(), atMicros);
-        } else if (command instanceof Command.SkipTo skip) {
-            return skipTo(skip.count());
-        } else if (command instanceof Command.Contradicted word) {
-            return quarantine(word.venue(), word.childId(), word.how(), atMicros);
-        } else if (command instanceof Command.Evict evict) {
-            orders.evict(evict.through());
-            evictedThrough = Math.max(evictedThrough, evict.through());
-            return true;
-        }
-        return OrderEdits.apply(this, command, atMicros);
+        return command.applyTo(this, atMicros);
     }
 
-    private void remember(List<LastMarket> seen) {
+    boolean adopt(LedgerRules next) {
+        if (rules.atLeast(next)) {
+            return false;
+        }
+        if (rules == LedgerRules.UP_TO_0_3) {
+            history.earlierLossesAreUnnamed();
+        }
+        rules = next;
+        return true;
+    }
+
+    void evict(long through) {
+        orders.evict(through);
+        evictedThrough = Math.max(evictedThrough, through);
+    }
+
+    void remember(List<LastMarket> seen) {
         seen.forEach(market -> markets.put(market.contract(), market));
     }
 
-    private boolean advanceClock(long toMicros) {
+    boolean advanceClock(long toMicros) {
         boolean moves = toMicros > clockMicros;
         clockMicros = Math.max(clockMicros, toMicros);
         return moves;
@@ -370,6 +318,18 @@ public final class Ledger {
 
     HistoryIntegrity integrity() {
         return history;
+    }
+
+    LateNews lateNews() {
+        return late;
+    }
+
+    DeskRevisions revisions() {
+        return revisions;
+    }
+
+    FixSessions sessions() {
+        return sessions;
     }
 
     KillSweeper sweeper() {
@@ -403,7 +363,7 @@ public final class Ledger {
         return moves;
     }
 
-    private boolean submit(Command.Submit submit, long atMicros) {
+    boolean submit(Command.Submit submit, long atMicros) {
         OrderKey key = submit.key();
         Terms terms = submit.terms();
         if (orders.byKey(key) != null) {
@@ -449,7 +409,7 @@ public final class Ledger {
         return true;
     }
 
-    private boolean route(OrderDraft draft, Intent intent) {
+    boolean route(OrderDraft draft, Intent intent) {
         RiskCheck.intent(this, draft.old, intent, draft.atMicros);
         String id = OrderIds.child(draft.old.id(), draft.old.childCount() + 1);
         Intent kept = intent.resting() ? SharedNames.of(desk(), draft.old.key().contract(), intent) : intent;
@@ -462,7 +422,7 @@ public final class Ledger {
         return true;
     }
 
-    private boolean report(OrderDraft draft, Command.Report report) {
+    boolean report(OrderDraft draft, Command.Report report) {
         Child child = draft.child(report.childId());
         ReportMerge merge =
                 new ReportMerge(draft, child, report, rules.atLeast(LedgerRules.FROM_0_4) && !child.settledByHand());
@@ -482,7 +442,7 @@ public final class Ledger {
         return true;
     }
 
-    private boolean amend(OrderDraft draft, Command.Amend amend) {
+    boolean amend(OrderDraft draft, Command.Amend amend) {
         if (orders.byKey(draft.old.keyOf(amend.amendment())) != null && draft.amendments.contains(amend.amendment())) {
             return false;
         }

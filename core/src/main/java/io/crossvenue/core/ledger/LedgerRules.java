@@ -2,7 +2,7 @@ package io.crossvenue.core.ledger;
 
 /**
  * Which release's checks and alerts a ledger applies. A log must replay to the same state for ever, so a check changes only
- * at a {@link Command.AdoptRules}. The names are stored, and the oldest comes first.
+ * at a {@link ShardCommand.AdoptRules}. The names are stored, and the oldest comes first.
  */
 public enum LedgerRules {
     UP_TO_0_3,

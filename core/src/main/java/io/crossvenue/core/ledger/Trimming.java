@@ -70,7 +70,7 @@ public final class Trimming {
     }
 
     /** Returns whether anything was dropped. */
-    static boolean trim(OrderDraft draft, Command.Trim trim, LedgerRules rules) {
+    static boolean trim(OrderDraft draft, OrderEdit.Trim trim, LedgerRules rules) {
         if (draft.old.isFinal()) {
             return false;
         }

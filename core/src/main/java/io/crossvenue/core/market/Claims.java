@@ -43,7 +43,7 @@ final class Claims {
         final long size;
 
         /** Orders with later turns doubt it. */
-        final @Nullable Turn turn;
+        final @Nullable ClaimPriority turn;
 
         /** Every order doubts it once the feed has reached this time, since the feed may then show its effect. */
         long doubtedFromMicros;
@@ -55,7 +55,7 @@ final class Claims {
         @Nullable
         Claim earlier;
 
-        Claim(Totals totals, Kind kind, long cost, long size, @Nullable Turn turn, long doubtedFromMicros) {
+        Claim(Totals totals, Kind kind, long cost, long size, @Nullable ClaimPriority turn, long doubtedFromMicros) {
             this.totals = totals;
             this.kind = kind;
             this.cost = cost;
@@ -72,7 +72,7 @@ final class Claims {
             return turn != null || doubtedFromMicros != NEVER;
         }
 
-        boolean doubtedBy(Turn asker, long caughtUpMicros) {
+        boolean doubtedBy(ClaimPriority asker, long caughtUpMicros) {
             return caughtUpMicros >= doubtedFromMicros || (turn != null && asker.follows(turn));
         }
 
@@ -114,7 +114,7 @@ final class Claims {
         int claims;
     }
 
-    void claim(String owner, @Nullable Turn turn, Side taker, int price, long size) {
+    void claim(String owner, @Nullable ClaimPriority turn, Side taker, int price, long size) {
         Kind kind = turn == null ? Kind.HELD : Kind.SIZE;
         own(owner, new Claim(totals(taker), kind, taker.cost(price), size, turn, NEVER));
     }
@@ -180,7 +180,7 @@ final class Claims {
      *
      * @param others the displayed size less the desk's own, which may be negative
      */
-    long unclaimedAtMost(Turn asker, Side taker, int price, long others, long caughtUpMicros) {
+    long unclaimedAtMost(ClaimPriority asker, Side taker, int price, long others, long caughtUpMicros) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
         if (totals.surelyGone.reaches(cost)) {

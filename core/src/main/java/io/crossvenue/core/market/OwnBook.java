@@ -123,7 +123,7 @@ public final class OwnBook {
     }
 
     /** Size that {@code owner} means to take. With a turn, orders that come later wait to see whether it does. */
-    public void claim(String owner, @Nullable Turn turn, Side taker, int price, long size) {
+    public void claim(String owner, @Nullable ClaimPriority turn, Side taker, int price, long size) {
         claims().claim(owner, turn, taker, price, size);
     }
 
@@ -189,7 +189,7 @@ public final class OwnBook {
     }
 
     /** The same as {@link #freeSize}, with all the size that is in doubt for the asker. */
-    public long freeSizeAtMost(Turn asker, Side taker, int price, long displayed, VenueBooks feed) {
+    public long freeSizeAtMost(ClaimPriority asker, Side taker, int price, long displayed, VenueBooks feed) {
         if (claims == null) {
             return freeSize(taker, price, displayed);
         }

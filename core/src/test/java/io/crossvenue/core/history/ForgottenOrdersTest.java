@@ -3,9 +3,10 @@ package io.crossvenue.core.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import java.util.List;
@@ -71,7 +72,7 @@ class ForgottenOrdersTest {
                         new OrderKey("TC", "", "1")))
                 .allMatch(other -> ledger.history().forgottenOrder(other) == null);
         assertThat(ledger.history().unnamedThroughMicros()).isZero();
-        assertThat(ledger.apply(new Command.NameForgotten(List.of(IDS.of(1, key(1)))), 2_000))
+        assertThat(ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(1, key(1)))), 2_000))
                 .isFalse();
     }
 
@@ -94,27 +95,27 @@ class ForgottenOrdersTest {
     void anOrderOfAnEarlierReleaseCountsAsUnnamed() {
         lose(1, 1);
 
-        ledger.apply(new Command.NameForgotten(List.of(IDS.of(2))), 2_000);
+        ledger.apply(new HistoryCommand.NameForgotten(List.of(IDS.of(2))), 2_000);
 
         assertThat(ledger.history().unnamedThroughMicros()).isEqualTo(LOSS_MICROS);
     }
 
     @Test
     void soDoesALossThatAnEarlierReleaseFound() {
-        ledger.apply(new Command.HistoryLost(0, 1, "a venue has a child"), LOSS_MICROS);
+        ledger.apply(new HistoryCommand.HistoryLost(0, 1, "a venue has a child"), LOSS_MICROS);
 
-        ledger.apply(new Command.AdoptRules(LedgerRules.CURRENT), 2_000);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 2_000);
 
         assertThat(ledger.history().unnamedThroughMicros()).isEqualTo(LOSS_MICROS);
     }
 
     private void lose(long first, long last) {
-        ledger.apply(new Command.HistoryLost(0, last, "a venue has a child"), LOSS_MICROS);
+        ledger.apply(new HistoryCommand.HistoryLost(0, last, "a venue has a child"), LOSS_MICROS);
         for (long from = first; from <= last; from += 20_000) {
             List<String> ids = LongStream.rangeClosed(from, Math.min(last, from + 19_999))
                     .mapToObj(n -> IDS.of(n, key(n)))
                     .toList();
-            ledger.apply(new Command.NameForgotten(ids), LOSS_MICROS);
+            ledger.apply(new HistoryCommand.NameForgotten(ids), LOSS_MICROS);
         }
     }
 

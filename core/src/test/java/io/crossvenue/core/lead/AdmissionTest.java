@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
@@ -55,7 +56,7 @@ class AdmissionTest {
         assertThatThrownBy(() -> buy(1)).hasMessageContaining("archive");
 
         long archived = shard.ledger.version();
-        shard.leader.propose(new Command.Evict(archived));
+        shard.leader.propose(new ShardCommand.Evict(archived));
         shard.leader.submit(
                 new OrderKey("T", "C", "later"),
                 new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.IOC, 0),

@@ -15,7 +15,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -100,8 +100,8 @@ class AmendingTest {
         shard.amend(first, new Amendment("r1", 0, 5_100));
         shard.amend(second, new Amendment("r2", 99, 5_500));
 
-        assertThat(shard.leader.propose(new Command.EnactAmendment(first))).isFalse();
-        assertThat(shard.leader.propose(new Command.EnactAmendment(second))).isFalse();
+        assertThat(shard.leader.propose(new OrderEdit.EnactAmendment(first))).isFalse();
+        assertThat(shard.leader.propose(new OrderEdit.EnactAmendment(second))).isFalse();
     }
 
     @Test
@@ -233,7 +233,8 @@ class AmendingTest {
     @Test
     void refusedIdsThatCountUpwardsStaySpentAndUseUpNoRoom() {
         long number = quote(0);
-        IntStream.rangeClosed(1, 5_000).forEach(n -> shard.leader.propose(new Command.SpendAmendId(number, "q-" + n)));
+        IntStream.rangeClosed(1, 5_000)
+                .forEach(n -> shard.leader.propose(new OrderEdit.SpendAmendId(number, "q-" + n)));
         shard.commit();
 
         Trimmed trimmed = shard.order(number).trimmed();

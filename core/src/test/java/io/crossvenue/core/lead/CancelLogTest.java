@@ -10,7 +10,9 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.DeskCommand;
+import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
@@ -57,11 +59,11 @@ class CancelLogTest {
     @Test
     void aStopAndItsCancelShareOneEntry() {
         long order = shard.restOnA();
-        shard.leader.propose(new Command.StopOrder(order, Stop.TRADER, "T"));
+        shard.leader.propose(new OrderEdit.StopOrder(order, Stop.TRADER, "T"));
 
         assertThat(shard.leader.nextEntries())
                 .singleElement()
-                .satisfies(entry -> assertThat(entry.commands()).hasExactlyElementsOfTypes(Command.StopOrder.class));
+                .satisfies(entry -> assertThat(entry.commands()).hasExactlyElementsOfTypes(OrderEdit.StopOrder.class));
         assertThat(shard.leader.nextEntries()).isEmpty();
     }
 
@@ -123,9 +125,9 @@ class CancelLogTest {
 
     @Test
     void switchesFromBeforeTheLossDoNotLiftIt() {
-        shard.leader.propose(new Command.HistoryLost(1, 0, "a disk was vouched away"));
+        shard.leader.propose(new HistoryCommand.HistoryLost(1, 0, "a disk was vouched away"));
         for (boolean on : List.of(true, false)) {
-            shard.leader.propose(new Command.Revise(new Revision(
+            shard.leader.propose(new DeskCommand.Revise(new Revision(
                     shard.leader.ahead().desk().revision() + 1, 0, "ops", 1, new DeskChange.SetKill(Kill.DESK, on))));
         }
         shard.commit();
@@ -139,10 +141,10 @@ class CancelLogTest {
         shard.restOnA();
         confirmCancel();
         if (forgottenChild) {
-            shard.leader.propose(new Command.HistoryLost(0, 9, "A has a child"));
+            shard.leader.propose(new HistoryCommand.HistoryLost(0, 9, "A has a child"));
         }
 
-        shard.leader.propose(new Command.Revise(new Revision(
+        shard.leader.propose(new DeskCommand.Revise(new Revision(
                 shard.leader.ahead().desk().revision() + 1,
                 0,
                 "pull by ops",
@@ -198,7 +200,7 @@ class CancelLogTest {
     @ValueSource(booleans = {false, true})
     void aPullJustAfterTheUpgradeEndsTheOrderWithNoAlarm(boolean listedOnce) {
         long order = shard.restOnA();
-        shard.leader.propose(new Command.BeginChecks(1));
+        shard.leader.propose(new HistoryCommand.BeginChecks(1));
         if (listedOnce) {
             listed("A");
         }
@@ -215,7 +217,7 @@ class CancelLogTest {
     @ExpectedToFail(value = "An ordinary upgrade looks the same", withExceptions = MultipleFailuresError.class)
     void andItStopsTheOrdersWithNoUnloggedCancel() {
         List<Long> orders = List.of(shard.restOnA(), shard.restOnA());
-        shard.leader.propose(new Command.BeginChecks(1));
+        shard.leader.propose(new HistoryCommand.BeginChecks(1));
         confirmCancel();
 
         assertThat(orders).anyMatch(order -> shard.order(order).stop() != null);
@@ -238,7 +240,7 @@ class CancelLogTest {
     @Test
     void withNoWitnessAnEarlierReleasesUnloggedCancelEndsThatOrderAlone() {
         long order = shard.restOnA();
-        shard.leader.propose(new Command.BeginChecks(1));
+        shard.leader.propose(new HistoryCommand.BeginChecks(1));
         restart();
         confirmCancel();
 
@@ -249,7 +251,7 @@ class CancelLogTest {
     @Test
     void anEarlierReleasesOrderIsHeldToTheRuleOnceItsCancelsHaveHadTimeToShow() {
         shard.restOnA();
-        shard.leader.propose(new Command.BeginChecks(1));
+        shard.leader.propose(new HistoryCommand.BeginChecks(1));
         listed("A");
         listed("A");
         confirmCancel();
@@ -283,12 +285,12 @@ class CancelLogTest {
     }
 
     private void restart() {
-        shard.leader.propose(new Command.Restarted(1, 0, List.of("A", "B"), false, false));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A", "B"), false, false));
         shard.commit();
     }
 
     private void listed(String venue) {
-        shard.leader.propose(new Command.Listed(venue, shard.a.now()));
+        shard.leader.propose(new HistoryCommand.Listed(venue, shard.a.now()));
         shard.commit();
     }
 

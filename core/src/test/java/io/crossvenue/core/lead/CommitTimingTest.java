@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import io.crossvenue.core.lead.routing.CommitTiming;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;

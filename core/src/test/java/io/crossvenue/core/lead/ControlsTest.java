@@ -14,7 +14,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -113,7 +113,7 @@ class ControlsTest {
         assertThat(shard.order(order).status()).isEqualTo(Status.PAUSED);
         assertThat(shard.a.orders).hasSize(2);
 
-        shard.leader.propose(new Command.Resume(order, "ops"));
+        shard.leader.propose(new OrderEdit.Resume(order, "ops"));
         shard.commit();
 
         assertThat(shard.a.orders).hasSize(3);

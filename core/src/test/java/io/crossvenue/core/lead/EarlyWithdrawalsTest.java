@@ -6,7 +6,7 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -155,7 +155,7 @@ class EarlyWithdrawalsTest {
     @Test
     void aWithdrawnOrderIsNotDecidedForAgainWhileNothingChanges() {
         List<Long> orders = crowdOnATightVenue();
-        orders.forEach(number -> shard.leader.propose(new Command.MarkHeld(number, Hold.EXPIRING)));
+        orders.forEach(number -> shard.leader.propose(new OrderEdit.MarkHeld(number, Hold.EXPIRING)));
         runUntil(expiry - 15 * SECOND);
         assertThat(orders).allMatch(number -> shard.order(number).free() == 100);
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -62,7 +62,8 @@ class EntryStampsTest {
     }
 
     private void stall(long millis) {
-        assertThat(shard.leader.propose(new Command.Alert("B", "B is slow"))).isTrue();
+        assertThat(shard.leader.propose(new ShardCommand.Alert("B", "B is slow")))
+                .isTrue();
         shard.time.advance(millis, () -> {});
     }
 }

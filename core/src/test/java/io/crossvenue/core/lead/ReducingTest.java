@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -121,7 +121,7 @@ class ReducingTest {
 
     @Test
     void aReductionThatARestoredLogLacksStopsTrading() {
-        shard.leader.propose(new Command.Restarted(1, 0, List.of(), false, false));
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of(), false, false));
 
         shard.a.reports(ChildState.FILLED, 40, ScriptedVenue.fill("x", 40));
 

@@ -9,7 +9,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Listing;
@@ -90,7 +90,7 @@ class RelistingTest {
     void aRevisionOfTheFirstReleaseReplaysWithoutEndingAnOrder() {
         DeskChange change = new DeskChange.PutContracts(List.of(contract("C", ON_B)));
 
-        shard.ledger.apply(new Command.Revise(new Revision(2, 0, "ops", 1, change)), 1);
+        shard.ledger.apply(new DeskCommand.Revise(new Revision(2, 0, "ops", 1, change)), 1);
 
         assertThat(shard.ledger.desk().revision()).isEqualTo(2);
         assertThat(shard.order(order).stop()).isNull();
@@ -101,7 +101,7 @@ class RelistingTest {
     }
 
     private void save(DeskChange change) {
-        shard.leader.propose(new Command.Revise(
+        shard.leader.propose(new DeskCommand.Revise(
                 Revision.following(shard.ledger.desk().version(), 0, "ops", shard.time.wallMicros(), change)));
         shard.commit();
     }

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -28,7 +29,7 @@ class StandbyTest {
 
         assertThat(shard.time.alarmsSet).isEqualTo(alarms);
         assertThatThrownBy(() -> standby.gateway("A")).hasMessageContaining("standby");
-        assertThatThrownBy(() -> standby.propose(new Command.StopOrder(order, Stop.TRADER, "T")))
+        assertThatThrownBy(() -> standby.propose(new OrderEdit.StopOrder(order, Stop.TRADER, "T")))
                 .hasMessageContaining("standby");
         assertThat(shard.order(order).stop()).isNull();
     }
@@ -90,7 +91,8 @@ class StandbyTest {
     @Test
     void aCancelThatTheOldLeaderLoggedIsSentThoughItChangedNoOrder() {
         long order = shard.restOnA();
-        shard.leader.propose(new Command.CancelChild(order, shard.a.child().childId()));
+        shard.leader.propose(
+                new HistoryCommand.CancelChild(order, shard.a.child().childId()));
         shard.commit();
 
         shard.newLeader();

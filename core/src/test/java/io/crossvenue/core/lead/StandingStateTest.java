@@ -11,7 +11,10 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.PlainOrderTable;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
@@ -235,7 +238,7 @@ class StandingStateTest {
                 .open()
                 .limit(MANY)
                 .toList()
-                .forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+                .forEach(order -> shard.leader.propose(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "T")));
         shard.time.advance(6, () -> {});
 
         shard.leader.decide();
@@ -250,7 +253,7 @@ class StandingStateTest {
         long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
         backlog.forEach(order ->
                 shard.leader.amend(order, new Amendment("a" + order.number(), 200, 0), fresh(), "T", ChangeDate.NONE));
-        shard.leader.propose(new Command.StopOrder(cancelled, Stop.TRADER, "T"));
+        shard.leader.propose(new OrderEdit.StopOrder(cancelled, Stop.TRADER, "T"));
 
         shard.leader.decide();
 
@@ -261,7 +264,7 @@ class StandingStateTest {
     void aBacklogGoesOnThoughMoreOrdersOvertakeItThanATurnDecides() {
         restMany();
         List<Order> orders = shard.ledger.orders().open().toList();
-        orders.forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+        orders.forEach(order -> shard.leader.propose(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "T")));
 
         shard.leader.decide();
 

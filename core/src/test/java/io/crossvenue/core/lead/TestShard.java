@@ -18,7 +18,11 @@ import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Amendment;
@@ -81,7 +85,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     TestShard(VenueTerms venueA, Outcome listedOnA) {
         ledger.apply(
-                new Command.Revise(new Revision(
+                new DeskCommand.Revise(new Revision(
                         1,
                         0,
                         "test",
@@ -162,7 +166,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     void cancel(long order) {
-        leader.propose(new Command.StopOrder(order, Stop.TRADER, "T"));
+        leader.propose(new OrderEdit.StopOrder(order, Stop.TRADER, "T"));
         commit();
     }
 
@@ -172,8 +176,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     }
 
     void change(DeskChange change) {
-        leader.propose(
-                new Command.Revise(new Revision(ledger.desk().revision() + 1, 0, "ops", time.wallMicros(), change)));
+        leader.propose(new DeskCommand.Revise(
+                new Revision(ledger.desk().revision() + 1, 0, "ops", time.wallMicros(), change)));
         commit();
     }
 
@@ -181,8 +185,8 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     List<Optional<Refusal>> settle(long order, boolean route, Execution... fills) {
         List<Optional<Refusal>> outcome = new ArrayList<>();
         leader.settleByHand(
-                new Command.SettleByHand(
-                        new Command.Settle(order, a.child().childId(), List.of(fills), "ops", "by phone"), route),
+                new CorrectionCommand.SettleByHand(
+                        new OrderEdit.Settle(order, a.child().childId(), List.of(fills), "ops", "by phone"), route),
                 refusal -> outcome.add(Optional.ofNullable(refusal)));
         commit();
         return outcome;
@@ -191,7 +195,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     /** Moves every finished order out of the ledger. */
     void archive() {
         ledger.orders().finishedAfter(0).forEach(ended -> archive.put(ended.number(), ended));
-        leader.propose(new Command.Evict(ledger.version()));
+        leader.propose(new ShardCommand.Evict(ledger.version()));
         commit();
     }
 

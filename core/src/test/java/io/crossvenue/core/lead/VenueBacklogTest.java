@@ -8,7 +8,8 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
@@ -145,7 +146,7 @@ class VenueBacklogTest {
         shard.ledger
                 .orders()
                 .open()
-                .forEach(order -> shard.leader.propose(new Command.StopOrder(order.number(), Stop.TRADER, "T")));
+                .forEach(order -> shard.leader.propose(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "T")));
         for (int turn = 0; turn < MANY / Decisions.PER_TURN; turn++) {
             shard.leader.decide();
         }

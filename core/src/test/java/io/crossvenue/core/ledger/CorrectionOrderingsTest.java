@@ -161,7 +161,7 @@ class CorrectionOrderingsTest {
             for (Story story : stories()) {
                 eachOrdering(story.reports(), 0, reports -> {
                     Ledger ledger = settled.copy(order -> {});
-                    reports.forEach(report -> ledger.apply(new Command.Correct(report, null, 0, false), 30));
+                    reports.forEach(report -> ledger.apply(new CorrectionCommand.Correct(report, null, 0, false), 30));
                     String result = order(ledger).corrections().stream()
                                     .map(each -> each.id()
                                             + each.describe()
@@ -179,7 +179,8 @@ class CorrectionOrderingsTest {
     @Test
     void aBustThatAnEarlierReleaseBookedStaysBooked() {
         Ledger ledger = settled(List.of(given("mine", FIRST)));
-        ledger.apply(new Command.Correct(says(PENDING, 30, restated(FIRST, Fate.BUSTED)), null, 0, false), 30);
+        ledger.apply(
+                new CorrectionCommand.Correct(says(PENDING, 30, restated(FIRST, Fate.BUSTED)), null, 0, false), 30);
 
         hear(ledger, List.of(says(CANCELLED, 30, FIRST)));
 
@@ -223,12 +224,14 @@ class CorrectionOrderingsTest {
         Ledger ledger = LedgerTest.withOneOrder();
         ledger.apply(LedgerTest.route(5_000, 100), 0);
         Stream.of(before).forEach(report -> ledger.apply(report, 10));
-        ledger.apply(new Command.SettleByHand(new Command.Settle(1, CHILD, given, "ops", "by phone"), false), 20);
+        ledger.apply(
+                new CorrectionCommand.SettleByHand(new OrderEdit.Settle(1, CHILD, given, "ops", "by phone"), false),
+                20);
         return ledger;
     }
 
     private static void hear(Ledger ledger, List<Command.Report> reports) {
-        reports.forEach(report -> ledger.apply(new Command.Correct(report, null, 0), 30));
+        reports.forEach(report -> ledger.apply(new CorrectionCommand.Correct(report, null, 0), 30));
     }
 
     private static Order order(Ledger ledger) {

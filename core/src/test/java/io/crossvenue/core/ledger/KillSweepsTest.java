@@ -43,16 +43,16 @@ class KillSweepsTest {
     @ParameterizedTest
     @ValueSource(ints = {70, DeskHistory.LINES_MAX + 1})
     void aShardThatCopiesTheWholeDeskActsOnASwitchThatWentOnAndOffMeanwhile(int laterChanges) {
-        ledger.apply(new Command.SliceKills(true), 0);
-        ledger.apply(new Command.AdoptRules(LedgerRules.CURRENT), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
         submit("ann", 3);
         Desk away = after(after(ledger.desk(), new DeskChange.SetKill(ANN, true)), new DeskChange.SetKill(ANN, false));
         for (int i = 0; i < laterChanges; i++) {
             away = after(away, new DeskChange.SetLimits("", Limits.DEFAULT));
         }
 
-        ledger.apply(new Command.StageDesk(7, 0, away.whole()), 0);
-        ledger.apply(new Command.AdoptDesk(7, 1), 0);
+        ledger.apply(new DeskCommand.StageDesk(7, 0, away.whole()), 0);
+        ledger.apply(new DeskCommand.AdoptDesk(7, 1), 0);
         sweepAll();
 
         assertThat(traders()).isEqualTo(laterChanges > DeskHistory.LINES_MAX ? List.of() : List.of("T"));
@@ -74,22 +74,22 @@ class KillSweepsTest {
 
     @Test
     void inAnOlderLogALossOfHistoryStopsEveryOrderAtOnce() {
-        ledger.apply(new Command.SliceKills(false), 0);
+        ledger.apply(new DeskCommand.SliceKills(false), 0);
         submit("ann", 9);
 
-        ledger.apply(new Command.HistoryLost(0, 0, "a child is unknown"), 0);
+        ledger.apply(new HistoryCommand.HistoryLost(0, 0, "a child is unknown"), 0);
 
         assertThat(ledger.orders().openCount()).isZero();
     }
 
     @Test
     void aLossOfHistoryBarsEveryOrderAtOnceAndStopsThemInSlices() {
-        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 9);
 
-        ledger.apply(new Command.HistoryLost(0, 0, "a child is unknown"), 0);
+        ledger.apply(new HistoryCommand.HistoryLost(0, 0, "a child is unknown"), 0);
         assertThatThrownBy(() -> ledger.apply(LedgerTest.route(5_000, 60), 0)).hasMessageContaining("kill switch");
-        ledger.apply(new Command.SweepKills(4), 0);
+        ledger.apply(new DeskCommand.SweepKills(4), 0);
         assertThat(ledger.orders().openCount()).isEqualTo(6);
 
         sweepAll();
@@ -98,7 +98,7 @@ class KillSweepsTest {
 
     @Test
     void anOrderThatWaitsForItsTurnTakesNoChildAndNoAmendment() {
-        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
         turn(Kill.DESK, true);
         turn(Kill.DESK, false);
 
@@ -109,10 +109,10 @@ class KillSweepsTest {
 
     @Test
     void aSweepOutlivesItsSwitchAndASnapshotAndSparesLaterOrders() {
-        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 9);
         turn(Kill.DESK, true);
-        ledger.apply(new Command.SweepKills(4), 0);
+        ledger.apply(new DeskCommand.SweepKills(4), 0);
         assertThat(ledger.orders().openCount()).isEqualTo(6);
 
         turn(Kill.DESK, false);
@@ -127,14 +127,14 @@ class KillSweepsTest {
 
     @Test
     void aSmallSweepNeitherWaitsForALargeOneNorStopsOthersOrders() {
-        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 50);
         submit("bob", 2);
         turn(ANN, true);
         turn(new Kill(Kill.Scope.TRADER, "bob"), true);
 
-        ledger.apply(new Command.SweepKills(5), 0);
-        ledger.apply(new Command.SweepKills(5), 0);
+        ledger.apply(new DeskCommand.SweepKills(5), 0);
+        ledger.apply(new DeskCommand.SweepKills(5), 0);
         assertThat(traders()).hasSize(46).doesNotContain("bob");
         sweepAll();
 
@@ -143,10 +143,10 @@ class KillSweepsTest {
 
     @Test
     void aSwitchThatIsThrownAgainAlsoStopsWhatCameBetween() {
-        ledger.apply(new Command.SliceKills(true), 0);
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 5);
         turn(ANN, true);
-        ledger.apply(new Command.SweepKills(1), 0);
+        ledger.apply(new DeskCommand.SweepKills(1), 0);
         turn(ANN, false);
         submit("ann", 5);
         turn(ANN, true);
@@ -157,7 +157,7 @@ class KillSweepsTest {
 
     private void sweepAll() {
         for (int slice = 0; slice < 100; slice++) {
-            ledger.apply(new Command.SweepKills(3), 0);
+            ledger.apply(new DeskCommand.SweepKills(3), 0);
         }
         assertThat(ledger.kills().pending()).isFalse();
     }
@@ -180,6 +180,6 @@ class KillSweepsTest {
     }
 
     private void revise(DeskChange change) {
-        ledger.apply(new Command.Revise(new Revision(ledger.desk().revision() + 1, 0, "risk", 0, change)), 0);
+        ledger.apply(new DeskCommand.Revise(new Revision(ledger.desk().revision() + 1, 0, "risk", 0, change)), 0);
     }
 }

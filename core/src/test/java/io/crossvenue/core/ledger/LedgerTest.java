@@ -46,7 +46,7 @@ class LedgerTest {
     static Ledger withOneOrder() {
         Ledger ledger = new Ledger(new OrderIds("X", 0), order -> {});
         ledger.apply(
-                new Command.Revise(new Revision(
+                new DeskCommand.Revise(new Revision(
                         1,
                         0,
                         "test",
@@ -103,9 +103,9 @@ class LedgerTest {
     void aSubmitCheckedBeforeAnEvictionIsRefused() {
         Ledger ledger = withOneOrder();
         assertThat(ledger.apply(submit(0), 0)).isFalse();
-        ledger.apply(new Command.StopOrder(1, Stop.TRADER, "T"), 0);
+        ledger.apply(new OrderEdit.StopOrder(1, Stop.TRADER, "T"), 0);
 
-        ledger.apply(new Command.Evict(ledger.version()), 0);
+        ledger.apply(new ShardCommand.Evict(ledger.version()), 0);
 
         assertThat(ledger.orders().all()).isEmpty();
         assertThatThrownBy(() -> ledger.apply(submit(0), 0)).hasMessageContaining("out of date");
@@ -120,7 +120,7 @@ class LedgerTest {
         assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(1);
         assertThatThrownBy(() -> ledger.apply(route(5_000, 40), 0)).hasMessageContaining("stopped");
         ledger.apply(
-                new Command.Revise(
+                new DeskCommand.Revise(
                         new Revision(2, 0, "ops", 0, new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), false))),
                 0);
 
@@ -134,10 +134,10 @@ class LedgerTest {
         ledger.apply(route(5_000, 60), 0);
         ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1, 30_000))), 200);
 
-        ledger.apply(new Command.Revise(new Revision(2, 0, "ops", 300, resume).with(ChangeDate.at(100))), 300);
+        ledger.apply(new DeskCommand.Revise(new Revision(2, 0, "ops", 300, resume).with(ChangeDate.at(100))), 300);
         assertThat(ledger.mayRouteTo("A")).isFalse();
 
-        ledger.apply(new Command.Revise(new Revision(3, 0, "ops", 400, resume).with(ChangeDate.at(350))), 400);
+        ledger.apply(new DeskCommand.Revise(new Revision(3, 0, "ops", 400, resume).with(ChangeDate.at(350))), 400);
         assertThat(ledger.mayRouteTo("A")).isTrue();
     }
 
@@ -148,7 +148,8 @@ class LedgerTest {
         assertThatThrownBy(() -> ledger.apply(withDeadline, 0)).hasMessageContaining("finality");
 
         VenueTerms changed = new VenueTerms("A", Finality.DEADLINE, 100, 100, 0, Fees.KALSHI);
-        ledger.apply(new Command.Revise(new Revision(2, 0, "ops", 0, new DeskChange.PutVenues(List.of(changed)))), 0);
+        ledger.apply(
+                new DeskCommand.Revise(new Revision(2, 0, "ops", 0, new DeskChange.PutVenues(List.of(changed)))), 0);
 
         assertThatThrownBy(() -> ledger.apply(route(5_000, 60), 0)).hasMessageContaining("finality");
         assertThat(ledger.apply(withDeadline, 0)).isTrue();

@@ -18,14 +18,14 @@ class SpentIdsTest {
 
     @Test
     void idsThatCountUpwardsLastPastTheBoundOnOthers() {
-        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
 
         assertThat(amend(102_000, n -> "q-" + n).idHashes()).hasSizeLessThan(20);
     }
 
     @Test
     void anOrderThatCanRememberNoMoreIdsTakesNoMoreAmendments() {
-        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
 
         assertThatThrownBy(() -> amend(102_000, n -> n + "x")).hasMessageContaining("can remember no more");
         assertThat(ledger.orders().byNumber(1).amendmentCount()).isGreaterThan(100_000);
@@ -50,7 +50,7 @@ class SpentIdsTest {
                         false,
                         false),
                 0);
-        ledger.apply(new Command.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
         number = 2;
 
         assertThat(amend(3_000, n -> "q-" + n).amendments()).isGreaterThan(2_900);
@@ -60,9 +60,9 @@ class SpentIdsTest {
         Command.Checked checked = new Command.Checked(0, Holding.NONE);
         for (int n = 1; n <= count; n++) {
             ledger.apply(new Command.Amend(number, new Amendment(ids.apply(n), 50 + n % 2, 0), checked, "T"), 0);
-            ledger.apply(new Command.EnactAmendment(number), 0);
+            ledger.apply(new OrderEdit.EnactAmendment(number), 0);
             if (n % 200 == 0) {
-                ledger.apply(new Command.Trim(number, 1, 10), 0);
+                ledger.apply(new OrderEdit.Trim(number, 1, 10), 0);
             }
         }
         return ledger.orders().byNumber(number).trimmed();

@@ -23,7 +23,8 @@ class ClaimsTest {
                 long size = random.nextInt(40);
                 long until = now + random.nextInt(10);
                 Moment when = new Moment(until, random.nextBoolean());
-                Turn turn = random.nextInt(4) == 0 ? null : new Turn(random.nextInt(3), now, random.nextBoolean());
+                ClaimPriority turn =
+                        random.nextInt(4) == 0 ? null : new ClaimPriority(random.nextInt(3), now, random.nextBoolean());
                 switch (random.nextInt(9)) {
                     case 0 -> {
                         fast.release(owner);
@@ -53,7 +54,7 @@ class ClaimsTest {
                 }
                 fast.expireClaims(book.feed());
                 plain.caughtUp(book.feed().caughtUpMicros());
-                Turn asker = new Turn(random.nextInt(3), now - random.nextInt(10), false);
+                ClaimPriority asker = new ClaimPriority(random.nextInt(3), now - random.nextInt(10), false);
                 assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.any(side));
                 for (int level = 1; level <= 5; level++) {
                     assertThat(fast.unclaimed(side, level, 60))

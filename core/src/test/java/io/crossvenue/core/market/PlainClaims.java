@@ -12,7 +12,14 @@ final class PlainClaims {
     private final List<Claim> claims = new ArrayList<>();
     private long caughtUpMicros;
 
-    record Claim(String owner, Turn turn, Side taker, int price, long size, long doubtedFromMicros, long untilMicros) {
+    record Claim(
+            String owner,
+            ClaimPriority turn,
+            Side taker,
+            int price,
+            long size,
+            long doubtedFromMicros,
+            long untilMicros) {
         static Claim past(Side taker, int price, long size, Moment when) {
             return new Claim("", null, taker, price, size, when.exact() ? Long.MAX_VALUE : 0, when.venueMicros());
         }
@@ -36,7 +43,7 @@ final class PlainClaims {
     }
 
     /** What is left of a displayed level, without the claims that the asker doubts, if there is one. */
-    long unclaimed(Turn asker, Side taker, int price, long displayed) {
+    long unclaimed(ClaimPriority asker, Side taker, int price, long displayed) {
         for (Claim claim : claims) {
             boolean covers = claim.size == ALL ? taker.cost(price) <= taker.cost(claim.price) : price == claim.price;
             boolean doubted = asker != null

@@ -3,8 +3,9 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
@@ -29,7 +30,7 @@ class StateCheckTest {
         Order resting = rest();
         Routers.Node odd = leads ? routers.leader() : routers.follower();
 
-        ledgerOf(odd).apply(new Command.StopOrder(resting.number(), Stop.EXPIRY, ""), 0);
+        ledgerOf(odd).apply(new OrderEdit.StopOrder(resting.number(), Stop.EXPIRY, ""), 0);
         routers.trade("meanwhile", 1);
         routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
         routers.awaitReady();
@@ -49,7 +50,7 @@ class StateCheckTest {
         routers.runFor(3_000);
         for (Routers.Node node : routers.nodes) {
             orders.forEach(order ->
-                    ledgerOf(node).apply(new Command.Annotate(order.number(), node == odd ? "wrong" : "right"), 0));
+                    ledgerOf(node).apply(new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"), 0));
         }
 
         routers.cancel("archived");
@@ -73,13 +74,13 @@ class StateCheckTest {
         routers.rest("first of its second");
 
         for (Routers.Node node : routers.nodes) {
-            ledgerOf(node).apply(new Command.Annotate(order.number(), node == odd ? "wrong" : "right"), 0);
+            ledgerOf(node).apply(new OrderEdit.Annotate(order.number(), node == odd ? "wrong" : "right"), 0);
         }
         routers.cancel("brief");
         routers.await(() ->
                 routers.nodes.stream().allMatch(node -> ledgerOf(node).orders().finishedCount() == 1));
         long ended = ledgerOf(odd).orders().byNumber(order.number()).version();
-        routers.nodes.forEach(node -> ledgerOf(node).apply(new Command.Evict(ended), 0));
+        routers.nodes.forEach(node -> ledgerOf(node).apply(new ShardCommand.Evict(ended), 0));
         routers.await(() -> routers.count(RouterEvent.STATE_DIFFERED) > 0);
         // Its replay lacks the commands that went behind the log, until the log itself evicts the order.
         routers.runFor(10_000);
@@ -128,7 +129,7 @@ class StateCheckTest {
     void aRefusalThatAllShareEndsTheLeadersTermAndStopsNobody() {
         Order resting = rest();
         for (Routers.Node node : routers.nodes) {
-            ledgerOf(node).apply(new Command.Evict(Long.MAX_VALUE), 0); // Every check for a repeat is now too old.
+            ledgerOf(node).apply(new ShardCommand.Evict(Long.MAX_VALUE), 0); // Every check for a repeat is now too old.
         }
 
         routers.refusal(routers.follower().send(front -> front.submit(Routers.key("refused"), RESTING)));

@@ -18,22 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a front asks of a shard's leader or, inside a {@link Read}, of any replica. An {@code owner} limits a call to that trader's orders, unless it is empty. */
 public sealed interface Call {
+    /** Marks the calls that can change something. */
+    interface Write {}
+
     /** Whether it can change anything, so that an unanswered attempt leaves its outcome unknown. */
     default boolean writes() {
-        return this instanceof Submit
-                || this instanceof SetTombstone
-                || this instanceof Cancel
-                || this instanceof Amend
-                || this instanceof SettleByHand
-                || this instanceof Resume
-                || this instanceof Waive
-                || this instanceof OpenSession
-                || this instanceof SaveSessions
-                || this instanceof SaveRefusedNames
-                || this instanceof Revise
-                || this instanceof TakeStop
-                || this instanceof StageDesk
-                || this instanceof AwaitDesk;
+        return this instanceof Write;
     }
 
     /** Whether a replica may drop it, if it has not yet begun on it and its caller has gone. */
@@ -42,30 +32,30 @@ public sealed interface Call {
     }
 
     /** Answered with {@link Notice.One}. */
-    record Submit(OrderKey key, Terms terms) implements Call {}
+    record Submit(OrderKey key, Terms terms) implements Call, Write {}
 
     /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
     @StoredAs("Fence")
-    record SetTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) implements Call {}
+    record SetTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) implements Call, Write {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
-    record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call {}
+    record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call, Write {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
-    record Amend(String owner, OrderRef order, Amendment amendment) implements Call {}
+    record Amend(String owner, OrderRef order, Amendment amendment) implements Call, Write {}
 
     /** Answered with {@link Notice.One}. */
     record Get(String owner, OrderRef order) implements Call {}
 
     /** Answered with {@link Notice.One}. */
     @StoredAs("Settle")
-    record SettleByHand(String childId, List<Execution> fills, String note, boolean route) implements Call {}
+    record SettleByHand(String childId, List<Execution> fills, String note, boolean route) implements Call, Write {}
 
     /** Answered with {@link Notice.One}. */
-    record Resume(String orderId) implements Call {}
+    record Resume(String orderId) implements Call, Write {}
 
     /** Answered with {@link Notice.Saved}. */
-    record Waive(String venue) implements Call {}
+    record Waive(String venue) implements Call, Write {}
 
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}
@@ -106,32 +96,32 @@ public sealed interface Call {
     record ShowHealth() implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.SessionWas}. */
-    record OpenSession(FixSession.Id id, long connection, boolean reset) implements Call {}
+    record OpenSession(FixSession.Id id, long connection, boolean reset) implements Call, Write {}
 
     /** For shard 0 alone. Answered with {@link Notice.Saved}. */
-    record SaveSessions(List<FixSession> sessions) implements Call {}
+    record SaveSessions(List<FixSession> sessions) implements Call, Write {}
 
     /** For shard 0 alone. Answered with {@link Notice.Saved}. */
-    record SaveRefusedNames(List<RefusedNames.Name> names) implements Call {}
+    record SaveRefusedNames(List<RefusedNames.Name> names) implements Call, Write {}
 
     /** For shard 0 alone. Answered with {@link Notice.NameIs}, or refused as not found. */
     record ShowRefusedName(OrderKey key) implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
-    record Revise(long token, DeskChange change) implements Call {}
+    record Revise(long token, DeskChange change) implements Call, Write {}
 
     /**
      * Answered with {@link Notice.DeskAt}.
      *
      * @param relayed another shard has taken it, so it can no longer be refused
      */
-    record TakeStop(DeskStop stop, boolean relayed) implements Call {}
+    record TakeStop(DeskStop stop, boolean relayed) implements Call, Write {}
 
     /** Answered with {@link Notice.DeskAt} once the shard has committed that revision. */
-    record AwaitDesk(DeskVersion version) implements Call {}
+    record AwaitDesk(DeskVersion version) implements Call, Write {}
 
     /** For shard 0 alone: one slice for a later {@link Revise} with the same token. Answered with {@link Notice.DeskAt}. */
-    record StageDesk(long token, int index, DeskChange slice) implements Call {}
+    record StageDesk(long token, int index, DeskChange slice) implements Call, Write {}
 
     /** Answered with {@link Notice.DeskAt}. */
     record ShowDesk() implements Call {}

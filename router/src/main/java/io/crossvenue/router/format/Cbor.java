@@ -88,6 +88,11 @@ public final class Cbor {
         }
     }
 
+    /** The records that a value of this type can be. */
+    static Stream<Class<?>> members(Class<?> type) {
+        return type.isSealed() ? Stream.of(type.getPermittedSubclasses()).flatMap(Cbor::members) : Stream.of(type);
+    }
+
     /** Stands in for annotations, so that the core needs none. */
     private static final class RecordsAsArrays extends NopAnnotationIntrospector {
         private static final long serialVersionUID = 1;
@@ -114,10 +119,7 @@ public final class Cbor {
 
         @Override
         public List<NamedType> findSubtypes(Annotated type) {
-            Class<?>[] members = type.getRawType().getPermittedSubclasses();
-            return members == null
-                    ? List.of(tagged(type.getRawType()))
-                    : Stream.of(members).map(RecordsAsArrays::tagged).toList();
+            return members(type.getRawType()).map(RecordsAsArrays::tagged).toList();
         }
 
         private static NamedType tagged(Class<?> member) {

@@ -10,6 +10,10 @@ import io.crossvenue.core.format.SessionFormat;
 import io.crossvenue.core.format.StoredCodes;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.SessionCommand;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
@@ -62,7 +66,7 @@ public final class EntryFormat {
             checked(out, submit.checked());
             RequestFormat.arrival(out, submit.arrival());
             out.code((submit.keepsTimeline() ? KEEPS_TIMELINE : 0) | (submit.tagged() ? TAGGED : 0));
-        } else if (command instanceof Command.StopOrder stop) {
+        } else if (command instanceof OrderEdit.StopOrder stop) {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
         } else if (command instanceof Command.Amend amend) {
@@ -74,21 +78,21 @@ public final class EntryFormat {
             RequestFormat.amendment(out.number(amend.order()), amend.amendment());
             checked(out, amend.checked());
             out.text(amend.by());
-        } else if (command instanceof Command.EnactAmendment enact) {
+        } else if (command instanceof OrderEdit.EnactAmendment enact) {
             out.code(ENACT_AMENDMENT).number(enact.order());
-        } else if (command instanceof Command.CancelChild cancel) {
+        } else if (command instanceof HistoryCommand.CancelChild cancel) {
             out.code(CANCEL_CHILD).number(cancel.order()).text(cancel.childId());
-        } else if (command instanceof Command.Spare spare) {
+        } else if (command instanceof OrderEdit.RaiseChildCap spare) {
             out.code(SPARE).number(spare.order()).text(spare.note());
-        } else if (command instanceof Command.MarkHeld mark) {
+        } else if (command instanceof OrderEdit.MarkHeld mark) {
             out.code(MARK_HELD).number(mark.order()).code(StoredCodes.HOLD.of(mark.why()));
-        } else if (command instanceof Command.Evict evict) {
+        } else if (command instanceof ShardCommand.Evict evict) {
             out.code(EVICT).number(evict.through());
-        } else if (command instanceof Command.Annotate annotate) {
+        } else if (command instanceof OrderEdit.Annotate annotate) {
             out.code(ANNOTATE).number(annotate.order()).text(annotate.note());
-        } else if (command instanceof Command.MarkUnanswered mark) {
+        } else if (command instanceof OrderEdit.MarkUnanswered mark) {
             out.code(MARK_UNANSWERED).number(mark.order()).flag(mark.unanswered());
-        } else if (command instanceof Command.SaveSessions save) {
+        } else if (command instanceof SessionCommand.SaveSessions save) {
             out.code(SAVE_SESSIONS).list(save.sessions(), SessionFormat::write);
         } else {
             out.code(OTHER).block(Cbor.encode(command));
@@ -109,17 +113,17 @@ public final class EntryFormat {
             case ROUTE -> new Command.Route(in.number(), ChildFormat.intent(in, atMicros));
             case SUBMIT -> submit(in);
             case STOP_ORDER ->
-                new Command.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
+                new OrderEdit.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
             case AMEND -> amend(in, ChangeDate.NONE);
             case DATED_AMEND -> amend(in, RequestFormat.date(in));
-            case ENACT_AMENDMENT -> new Command.EnactAmendment(in.number());
-            case CANCEL_CHILD -> new Command.CancelChild(in.number(), in.text());
-            case SPARE -> new Command.Spare(in.number(), in.text());
-            case MARK_HELD -> new Command.MarkHeld(in.number(), StoredCodes.HOLD.readOptional(in));
-            case EVICT -> new Command.Evict(in.number());
-            case ANNOTATE -> new Command.Annotate(in.number(), in.text());
-            case MARK_UNANSWERED -> new Command.MarkUnanswered(in.number(), in.flag());
-            case SAVE_SESSIONS -> new Command.SaveSessions(in.list(SessionFormat::read));
+            case ENACT_AMENDMENT -> new OrderEdit.EnactAmendment(in.number());
+            case CANCEL_CHILD -> new HistoryCommand.CancelChild(in.number(), in.text());
+            case SPARE -> new OrderEdit.RaiseChildCap(in.number(), in.text());
+            case MARK_HELD -> new OrderEdit.MarkHeld(in.number(), StoredCodes.HOLD.readOptional(in));
+            case EVICT -> new ShardCommand.Evict(in.number());
+            case ANNOTATE -> new OrderEdit.Annotate(in.number(), in.text());
+            case MARK_UNANSWERED -> new OrderEdit.MarkUnanswered(in.number(), in.flag());
+            case SAVE_SESSIONS -> new SessionCommand.SaveSessions(in.list(SessionFormat::read));
             case OTHER -> Cbor.decode(in.block(), Command.class);
             default -> throw new EncodingException("a command is unknown");
         };

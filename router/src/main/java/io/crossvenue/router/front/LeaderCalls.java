@@ -148,7 +148,7 @@ final class LeaderCalls {
         }
     }
 
-    boolean vouchedFor(long id) {
+    boolean keyWasChecked(long id) {
         Pending<?> call = pending.get(id);
         return call != null && (!call.envelope.by().isEmpty() || call.envelope.call() instanceof Call.ReadIndex);
     }

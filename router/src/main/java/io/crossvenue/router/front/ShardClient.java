@@ -118,8 +118,8 @@ final class ShardClient {
         }
 
         @Override
-        public boolean vouchedFor(Notice notice) {
-            return calls.vouchedFor(notice.id()) || reads.vouchedFor(notice.id());
+        public boolean keyWasChecked(Notice notice) {
+            return calls.keyWasChecked(notice.id()) || reads.keyWasChecked(notice.id());
         }
 
         @Override

@@ -46,7 +46,7 @@ final class ShardLinks {
         void sourceChanged();
 
         /** Whether this notice tells nothing to a caller whose key the replica has not checked. */
-        boolean vouchedFor(Notice notice);
+        boolean keyWasChecked(Notice notice);
 
         void heard(Notice notice);
 
@@ -228,7 +228,7 @@ final class ShardLinks {
                 return;
             }
             LinkedReplica from = Objects.requireNonNull(replica);
-            if ((from.holdsNothing() && !from.ahead(desk)) || listener.vouchedFor(notice)) {
+            if ((from.holdsNothing() && !from.ahead(desk)) || listener.keyWasChecked(notice)) {
                 listener.heard(notice);
             } else {
                 from.hold(notice);

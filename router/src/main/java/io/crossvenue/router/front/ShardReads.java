@@ -173,7 +173,7 @@ final class ShardReads implements OrderStream.Source {
         return links.seenVersion();
     }
 
-    boolean vouchedFor(long id) {
+    boolean keyWasChecked(long id) {
         Read read = sent.get(id);
         return read != null && !read.by.isEmpty();
     }

@@ -57,7 +57,7 @@ public final class AnyValue {
         } else if (raw.isEnum()) {
             return pick(raw.getEnumConstants());
         }
-        return raw.isSealed() ? draw(pick(raw.getPermittedSubclasses()), depth + 1) : record(raw, depth);
+        return raw.isSealed() ? draw(pick(Cbor.members(raw).toArray(Class<?>[]::new)), depth + 1) : record(raw, depth);
     }
 
     private Object record(Class<?> type, int depth) {

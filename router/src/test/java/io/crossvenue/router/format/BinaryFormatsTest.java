@@ -12,6 +12,8 @@ import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -60,8 +62,8 @@ class BinaryFormatsTest {
                     new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false),
                     new Command.Route(1, INTENT),
                     new Command.Report(1, "K001-1", ChildState.FILLED, 60, List.of(FILL), 0, ""),
-                    new Command.StopOrder(1, Stop.TRADER, "ann", "c1"),
-                    new Command.SkipTo(9)));
+                    new OrderEdit.StopOrder(1, Stop.TRADER, "ann", "c1"),
+                    new ShardCommand.SkipTo(9)));
     private static final Order ORDER = new Order(
             "K001",
             1,
@@ -161,7 +163,7 @@ class BinaryFormatsTest {
 
     @Test
     void textThatIsNotUnicodeIsNeverStored() {
-        assertThatThrownBy(() -> Codec.encode(new CommandBatch(AT, List.of(new Command.Annotate(1, "a\ud800")))))
+        assertThatThrownBy(() -> Codec.encode(new CommandBatch(AT, List.of(new OrderEdit.Annotate(1, "a\ud800")))))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("not valid Unicode");
     }

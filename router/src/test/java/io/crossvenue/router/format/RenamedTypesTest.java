@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.router.call.Call;
 import org.junit.jupiter.api.Test;
 
@@ -11,9 +13,15 @@ import org.junit.jupiter.api.Test;
 class RenamedTypesTest {
     @Test
     void aRenamedTypeKeepsItsTag() {
-        assertTagged(Command.class, Command.SetTombstone.class, "FenceOrder");
+        assertTagged(Command.class, SessionCommand.SetTombstone.class, "FenceOrder");
+        assertTagged(Command.class, OrderEdit.RaiseChildCap.class, "Spare");
         assertTagged(Call.class, Call.SetTombstone.class, "Fence");
         assertTagged(Call.class, Call.SettleByHand.class, "Settle");
+    }
+
+    @Test
+    void noTwoCommandsShareAName() {
+        assertThat(Cbor.members(Command.class).map(Class::getSimpleName)).doesNotHaveDuplicates();
     }
 
     private static <T> void assertTagged(Class<T> family, Class<? extends T> member, String tag) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.LiquidityFlag;
@@ -28,10 +30,10 @@ class VenuesTextTest {
             CommandBatch entry = new CommandBatch(
                     1,
                     List.of(
-                            new Command.Alert("alder", text),
+                            new ShardCommand.Alert("alder", text),
                             new Command.Report(
                                     1, report.childId(), report.state(), 1, report.executions(), 0, report.reason()),
-                            new Command.UnloggedCancel(
+                            new HistoryCommand.UnloggedCancel(
                                     "alder", new ListedChild(text, "C", Side.BUY, true, false, 0).childId())));
 
             assertThat(Codec.decode(Codec.encode(entry), CommandBatch.class)).isEqualTo(entry);

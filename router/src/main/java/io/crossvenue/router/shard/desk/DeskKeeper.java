@@ -10,7 +10,7 @@ import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
@@ -96,7 +96,7 @@ public final class DeskKeeper {
             lastWord.checkDeskChange(own(), stop.change());
             DeskBounds.checkStop(own(), stop.change());
         }
-        term.leader.propose(new Command.TakeStop(call.relayed() ? stop : stop.seeing(own().revision())));
+        term.leader.propose(new DeskCommand.TakeStop(call.relayed() ? stop : stop.seeing(own().revision())));
     }
 
     /** What looks like a repeat may be a new decision with the same time, and must not be told that all has stopped. */
@@ -118,7 +118,7 @@ public final class DeskKeeper {
         if (token != term.leader.ahead().staging().token() && term.nowNs() - stagedAtNs < STAGING_HELD_NS) {
             throw new Refusal(Refusal.Kind.CONFLICT, "another large change to the desk is under way");
         }
-        term.leader.propose(new Command.StageDesk(token, index, slice));
+        term.leader.propose(new DeskCommand.StageDesk(token, index, slice));
         stagedAtNs = term.nowNs();
     }
 
@@ -156,10 +156,10 @@ public final class DeskKeeper {
 
     private void copyWhole(long token, List<DeskChange> slices, int index) {
         if (index < slices.size()) {
-            term.leader.propose(new Command.StageDesk(token, index, slices.get(index)));
+            term.leader.propose(new DeskCommand.StageDesk(token, index, slices.get(index)));
             term.whenCommitted(() -> copyWhole(token, slices, index + 1));
         } else {
-            term.leader.propose(new Command.AdoptDesk(token, slices.size()));
+            term.leader.propose(new DeskCommand.AdoptDesk(token, slices.size()));
             term.whenCommitted(this::copied);
         }
     }
@@ -170,7 +170,7 @@ public final class DeskKeeper {
     }
 
     private void propose(Revision revision) {
-        term.leader.propose(new Command.Revise(revision));
+        term.leader.propose(new DeskCommand.Revise(revision));
     }
 
     /** Most often the router's desk is only behind, and then shard 0 refuses the repair. */

@@ -5,7 +5,8 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.router.RouterEvent;
@@ -43,12 +44,13 @@ public final class HistoryCheck {
 
     /** Call it before the term's first entry, and again when the warnings change. */
     public void start(List<LossWarning> warnings, long lastEntryMicros) {
-        term.leader.propose(new Command.BeginChecks(lastEntryMicros));
+        term.leader.propose(new HistoryCommand.BeginChecks(lastEntryMicros));
         for (LossWarning warning : warnings) {
             if (warning.kind() == LossWarning.Kind.LOSS) {
-                term.leader.propose(new Command.HistoryLost(warning.serial(), 0, warning.text()));
+                term.leader.propose(new HistoryCommand.HistoryLost(warning.serial(), 0, warning.text()));
             } else {
-                term.leader.propose(new Command.Restarted(warning.serial(), lastEntryMicros, venues(), true, false));
+                term.leader.propose(
+                        new HistoryCommand.Restarted(warning.serial(), lastEntryMicros, venues(), true, false));
             }
         }
         awaitLists();
@@ -56,13 +58,13 @@ public final class HistoryCheck {
 
     /** The ledger ignores a loss that it already knows of. */
     public void archiveLost(long through) {
-        if (through > 0 && term.leader.propose(new Command.ArchiveLost(through, venues()))) {
+        if (through > 0 && term.leader.propose(new HistoryCommand.ArchiveLost(through, venues()))) {
             // The gap may have held the corrections of orders whose earlier versions are kept.
             term.leader
                     .ahead()
                     .desk()
                     .venues()
-                    .forEach(venue -> term.leader.propose(new Command.CorrectionsRead(venue.name(), 0)));
+                    .forEach(venue -> term.leader.propose(new CorrectionCommand.CorrectionsRead(venue.name(), 0)));
             awaitLists();
         }
     }

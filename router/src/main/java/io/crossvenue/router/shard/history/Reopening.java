@@ -5,7 +5,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -84,9 +84,9 @@ public final class Reopening {
     }
 
     private void look() {
-        term.leader.propose(new Command.AwaitNewVenues());
+        term.leader.propose(new HistoryCommand.AwaitNewVenues());
         if (history().restart().awaited().isEmpty() && others.isEmpty()) {
-            term.leader.propose(new Command.Reopened());
+            term.leader.propose(new HistoryCommand.Reopened());
             closed = false;
             changed.run();
             waiting.forEach(each -> each.task.run());

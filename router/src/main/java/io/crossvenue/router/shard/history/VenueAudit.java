@@ -5,8 +5,9 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryState;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -197,7 +198,7 @@ final class VenueAudit implements MassStatus.Reader {
         String text = venue + " takes no mass status request, so history lost in a restore cannot be noticed there";
         LOG.warn("Shard {}: {}", ahead().ids().shard(), text);
         if (history().restart().unchecked().contains(venue)) {
-            term.leader.propose(new Command.Alert(venue, text + ". Go on with: crossvenue admin waive " + venue));
+            term.leader.propose(new ShardCommand.Alert(venue, text + ". Go on with: crossvenue admin waive " + venue));
             passOnceWaived(venueMicros);
         }
     }
@@ -206,8 +207,8 @@ final class VenueAudit implements MassStatus.Reader {
         if (history().restart().awaited().contains(venue)) {
             term.after(RETRY_NS, () -> passOnceWaived(venueMicros));
         } else {
-            term.leader.propose(new Command.Unlisted());
-            term.leader.propose(new Command.Listed(venue, venueMicros));
+            term.leader.propose(new HistoryCommand.Unlisted());
+            term.leader.propose(new HistoryCommand.Listed(venue, venueMicros));
         }
     }
 
@@ -218,7 +219,7 @@ final class VenueAudit implements MassStatus.Reader {
 
     /** Lists come oldest first, and the newest orders are the likeliest to be repeated. So the next covers half the time. */
     private void skipAhead(long asOfMicros) {
-        term.leader.propose(new Command.Unlisted());
+        term.leader.propose(new HistoryCommand.Unlisted());
         skippedToMicros = asOfMicros - (asOfMicros - fromMicros) / 2;
         startAfter(0);
     }
@@ -230,7 +231,7 @@ final class VenueAudit implements MassStatus.Reader {
         boolean anyOpen = unknown.anyOpen() || leftOver.anyOpen();
         for (String news : List.of(unknown.endList(), leftOver.endList())) {
             if (!news.isEmpty()) {
-                term.leader.propose(new Command.Alert(venue, venue + " has " + news));
+                term.leader.propose(new ShardCommand.Alert(venue, venue + " has " + news));
             }
         }
         if (enough() && fromMicros < asOfMicros) {
@@ -247,7 +248,7 @@ final class VenueAudit implements MassStatus.Reader {
                     ahead().ids().shard(),
                     venue);
         }
-        term.leader.propose(new Command.Listed(venue, asOfMicros));
+        term.leader.propose(new HistoryCommand.Listed(venue, asOfMicros));
         skippedToMicros = 0;
         pace.ended(term.nowNs());
         if (anyOpen || hurried) {
@@ -358,7 +359,7 @@ final class VenueAudit implements MassStatus.Reader {
         }
         long highest = children.stream().mapToLong(this::numberOf).max().orElseThrow();
         if (highest > history().lostThrough()) {
-            term.leader.propose(new Command.HistoryLost(
+            term.leader.propose(new HistoryCommand.HistoryLost(
                     0, highest, venue + " has child " + children.get(0).childId() + ", and the log does not"));
             // A deposed leader may be listed its successor's child, but it commits nothing.
             term.whenCommitted(() -> host.count(RouterEvent.FORGOTTEN_CHILD_LISTED));
@@ -379,7 +380,7 @@ final class VenueAudit implements MassStatus.Reader {
     }
 
     private void name(List<ListedChild> lost) {
-        term.leader.propose(new Command.NameForgotten(lost.stream()
+        term.leader.propose(new HistoryCommand.NameForgotten(lost.stream()
                 .map(child -> OrderIds.parentOf(child.childId()))
                 .distinct()
                 .toList()));

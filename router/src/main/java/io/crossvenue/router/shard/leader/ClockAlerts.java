@@ -1,7 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.router.clock.WrongClocks;
 import java.util.Map;
 
@@ -26,7 +26,7 @@ public final class ClockAlerts {
         Map<Integer, String> warnings = wrong.warnings();
         warnings.forEach((router, warning) -> {
             if (!raised.containsKey(router)) {
-                term.leader.propose(new Command.Alert("clocks", warning));
+                term.leader.propose(new ShardCommand.Alert("clocks", warning));
             }
         });
         raised = warnings;

@@ -3,8 +3,8 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.history.History;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.archive.Archive;
@@ -70,7 +70,7 @@ public final class EntryDeadline {
         if (now <= enterBy) {
             return;
         }
-        term.leader.propose(new Command.AdvanceClock(enterBy + 1));
+        term.leader.propose(new ShardCommand.AdvanceClock(enterBy + 1));
         // A repeat over FIX can have a later deadline than its order, so an old one is not called new either.
         long removed = archive.removedDeadlineMicros();
         // Only the venues' lists can name a lost order, and they go back a little less than orders are kept.

@@ -2,9 +2,10 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import java.time.Instant;
@@ -51,7 +52,7 @@ public final class Housekeeping {
         long originMicros = committed.desk().revision() == 0
                 ? ORIGIN_MICROS
                 : Math.min(ORIGIN_MICROS, committed.desk().history().get(0).atMicros());
-        term.leader.propose(new Command.SkipTo((term.wallMicros() - originMicros) / MICROS_PER_NUMBER));
+        term.leader.propose(new ShardCommand.SkipTo((term.wallMicros() - originMicros) / MICROS_PER_NUMBER));
     }
 
     /** Their repeats are recognised for at least as long as those of other orders. */
@@ -59,7 +60,7 @@ public final class Housekeeping {
         History history = term.leader.ahead().history();
         long keptMicros = settings.archive().retentionMillis() * 1_000;
         if (history.anyForgotten() && term.wallMicros() - history.lastLossMicros() > keptMicros) {
-            term.leader.propose(new Command.DropForgotten());
+            term.leader.propose(new HistoryCommand.DropForgotten());
         }
     }
 
@@ -75,7 +76,7 @@ public final class Housekeeping {
         long keptMicros = settings.keepInMemoryMillis() * 1_000 / (held > CROWD ? 4 : 1);
         long through = orders.evictableThrough(stored, term.wallMicros(), keptMicros, SLICE);
         if (through > term.leader.ahead().evictedThrough()) {
-            term.leader.propose(new Command.Evict(through));
+            term.leader.propose(new ShardCommand.Evict(through));
         }
         dropForgotten();
         evictIn(held > CROWD || held - orders.finishedCount() == SLICE ? SLICE_EVERY_MILLIS : EVICT_EVERY_MILLIS);

@@ -6,14 +6,16 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.RouterSettings;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
@@ -37,7 +39,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     public final Leader leader;
     public final ReportBacklog reports;
-    public final Absence absence;
+    public final DeskCatchUp deskCatchUp;
 
     private final RouterContext context;
     private final Loop loop;
@@ -67,8 +69,13 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     /** Stands by, on a follower, and inherits the open orders in slices. */
     public LeaderTerm(
-            RouterContext context, Loop loop, Replica replica, Ledger committed, Market market, Absence absence) {
-        this.absence = absence;
+            RouterContext context,
+            Loop loop,
+            Replica replica,
+            Ledger committed,
+            Market market,
+            DeskCatchUp deskCatchUp) {
+        this.deskCatchUp = deskCatchUp;
         this.context = context;
         this.loop = loop;
         this.replica = replica;
@@ -122,13 +129,18 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     /** Raises an alert that begins with the venue's name. */
     public void alert(String venue, String text) {
-        leader.propose(new Command.Alert(venue, venue + " " + text));
+        leader.propose(new ShardCommand.Alert(venue, venue + " " + text));
     }
 
     @Override
     public void whenCommitted(Runnable task) {
         waiting.add(task);
         entryWanted();
+    }
+
+    /** Gives the caller its answer once all that has been proposed so far has committed. */
+    public void tellWhenCommitted(Caller caller, Notice answer) {
+        whenCommitted(() -> caller.tell(answer));
     }
 
     /** Runs the task once a majority has confirmed this leader. Unlike {@link #whenCommitted}, it hurries no entry. */
@@ -138,7 +150,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
 
     @Override
     public boolean deskCaughtUp() {
-        return absence.caughtUp();
+        return deskCatchUp.caughtUp();
     }
 
     @Override

@@ -4,8 +4,11 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.HandSettlement;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
@@ -62,8 +65,18 @@ public final class OrderHandler {
         this.deadline = deadline;
     }
 
+    public void addTo(CallHandlers handlers) {
+        handlers.on(Call.Submit.class, this::submit);
+        handlers.on(Call.SetTombstone.class, this::setTombstone);
+        handlers.on(Call.ShowQuote.class, this::quote);
+        handlers.on(Call.Cancel.class, this::cancel);
+        handlers.on(Call.Amend.class, this::amend);
+        handlers.on(Call.SettleByHand.class, this::settleByHand);
+        handlers.on(Call.Resume.class, this::resume);
+    }
+
     /** A repeat is recognised before any check that could refuse it. */
-    public void submit(Caller caller, Call.Submit call) {
+    private void submit(Caller caller, Call.Submit call) {
         OrderKey key = call.key();
         check(caller, key, (earlier, checked) -> {
             if (earlier == null) {
@@ -102,7 +115,7 @@ public final class OrderHandler {
         }
     }
 
-    public void setTombstone(Caller caller, Call.SetTombstone call) {
+    private void setTombstone(Caller caller, Call.SetTombstone call) {
         check(caller, call.key(), (earlier, checked) -> {
             if (earlier != null) {
                 answer(caller, earlier, false);
@@ -112,7 +125,8 @@ public final class OrderHandler {
             if (rejected == null) {
                 ahead().tombstones().requireShareLeft(call.key(), term.wallMicros());
             }
-            term.leader.propose(new Command.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
+            term.leader.propose(
+                    new SessionCommand.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
             if (rejected != null) {
                 requireNotForgotten(call.key());
                 deadline.check(rejected);
@@ -124,11 +138,11 @@ public final class OrderHandler {
         });
     }
 
-    public void quote(Caller caller, Call.ShowQuote call) {
+    private void quote(Caller caller, Call.ShowQuote call) {
         Consumer<Holding> answer = stored -> {
             term.leader.requireAllowed(new OrderKey(call.trader(), call.contract(), ""), call.terms(), stored);
             Notice quote = new Notice.QuoteIs(caller.id(), term.leader.quote(call.contract(), call.terms()));
-            term.whenCommitted(() -> caller.tell(quote));
+            term.tellWhenCommitted(caller, quote);
         };
         if (ahead().desk().limitsOf(call.trader()).position() == 0) {
             answer.accept(Holding.NONE);
@@ -140,19 +154,20 @@ public final class OrderHandler {
         }
     }
 
-    public void cancel(Caller caller, Call.Cancel call) {
+    private void cancel(Caller caller, Call.Cancel call) {
+        term.hurry();
         find(caller, call.owner(), call.order(), order -> {
             if (!order.isFinal()) {
                 boolean own =
                         caller.by().isEmpty() || caller.by().equals(order.key().trader());
-                term.leader.propose(new Command.StopOrder(
+                term.leader.propose(new OrderEdit.StopOrder(
                         order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by(), call.cancelId()));
             }
             answer(caller, order, !order.isFinal());
         });
     }
 
-    public void amend(Caller caller, Call.Amend call) {
+    private void amend(Caller caller, Call.Amend call) {
         Amendment amendment = call.amendment();
         find(
                 caller,
@@ -191,7 +206,7 @@ public final class OrderHandler {
             amend.run();
         } catch (Refusal refusal) {
             if (refusal.kind() == Kind.OVERTAKEN || refusal.kind() == Kind.CONFLICT) {
-                term.leader.propose(new Command.SpendAmendId(order.number(), amendment.id()));
+                term.leader.propose(new OrderEdit.SpendAmendId(order.number(), amendment.id()));
             }
             throw refusal;
         }
@@ -205,10 +220,10 @@ public final class OrderHandler {
     }
 
     /** The call is made again after a change of leader, and must then get the same answer. */
-    public void settleByHand(Caller caller, Call.SettleByHand call) {
+    private void settleByHand(Caller caller, Call.SettleByHand call) {
         find(caller, "", new OrderRef.ById(OrderIds.parentOf(call.childId())), order -> {
-            Command.SettleByHand settle = new Command.SettleByHand(
-                    new Command.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note()),
+            CorrectionCommand.SettleByHand settle = new CorrectionCommand.SettleByHand(
+                    new OrderEdit.Settle(order.number(), call.childId(), call.fills(), caller.by(), call.note()),
                     call.route());
             if (HandSettlement.isRepeat(order, settle)) {
                 answer(caller, order, false);
@@ -228,11 +243,11 @@ public final class OrderHandler {
         });
     }
 
-    public void resume(Caller caller, Call.Resume call) {
+    private void resume(Caller caller, Call.Resume call) {
         find(caller, "", new OrderRef.ById(call.orderId()), order -> {
             requireOpen(order);
             context.lastWord(caller).checkAge();
-            term.leader.propose(new Command.Resume(order.number(), caller.by()));
+            term.leader.propose(new OrderEdit.Resume(order.number(), caller.by()));
             answer(caller, order, true);
         });
     }

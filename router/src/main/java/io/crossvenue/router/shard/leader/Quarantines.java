@@ -6,8 +6,9 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.Optional;
@@ -69,13 +70,13 @@ public final class Quarantines {
             unchecked(venue, report, "no such order is kept");
         } else if (report.state().endedByVenue()) {
             if (report.filled() != stray.child().filled()) {
-                term.leader.propose(new Command.Alert(
+                term.leader.propose(new ShardCommand.Alert(
                         venue,
                         report.childId() + ": ended with " + report.filled() + " filled, not "
                                 + stray.child().filled()
                                 + ", but its order is no longer kept, so positions and exports lack that"));
             }
-            term.leader.propose(new Command.ForgetStray(report.childId()));
+            term.leader.propose(new CorrectionCommand.ForgetStray(report.childId()));
         }
     }
 

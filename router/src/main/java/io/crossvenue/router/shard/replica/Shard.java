@@ -35,7 +35,7 @@ import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.feeds.ShardFeeds;
 import io.crossvenue.router.shard.desk.DeskSource;
 import io.crossvenue.router.shard.history.ArchiveCheck;
-import io.crossvenue.router.shard.leader.Absence;
+import io.crossvenue.router.shard.leader.DeskCatchUp;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;
@@ -71,7 +71,7 @@ public final class Shard implements StateMachine {
     private final VenueReach reach;
     private final Replica replica;
     private final StateCheck check;
-    private final Absence absence;
+    private final DeskCatchUp deskCatchUp;
     private final TermStart termStart;
     private Ledger ledger;
     private Desk newestDesk = Desk.EMPTY;
@@ -117,7 +117,7 @@ public final class Shard implements StateMachine {
                 this::copyBooks);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
-        absence = new Absence(context, loop, ids.shard(), new Standing());
+        deskCatchUp = new DeskCatchUp(context, loop, ids.shard(), new Standing());
         check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
         replication
                 .peers()
@@ -130,7 +130,7 @@ public final class Shard implements StateMachine {
                 loop,
                 ids.shard(),
                 replica,
-                () -> new LeaderTerm(context, loop, replica, ledger, market, absence),
+                () -> new LeaderTerm(context, loop, replica, ledger, market, deskCatchUp),
                 this::serve);
         replication.peers().serve(DeskNews.service(ids.shard()), loop, deskSource::accept);
     }
@@ -280,7 +280,7 @@ public final class Shard implements StateMachine {
             LOG.info("Shard {}: no longer leading", ids.shard());
             service.term.end();
             service = null;
-            absence.dropTasks();
+            deskCatchUp.dropTasks();
             fronts.termEnded();
         }
         termStart.standByIfSpent();
@@ -342,7 +342,7 @@ public final class Shard implements StateMachine {
                 ledger.desk().stops());
     }
 
-    private final class Standing implements Absence.Replica {
+    private final class Standing implements DeskCatchUp.Replica {
         @Override
         public boolean working() {
             ReplicaStatus status = replica.status();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
@@ -38,7 +39,8 @@ class EntrySlicesTest {
 
     @Test
     void aFewLargeCommandsAreCutByTheirBytes() {
-        assertThat(slices(Collections.nCopies(40, new Command.Contradicted("A", "K1-1", "x".repeat(500_000)))))
+        assertThat(slices(
+                        Collections.nCopies(40, new CorrectionCommand.Contradicted("A", "K1-1", "x".repeat(500_000)))))
                 .allMatch(slice -> Codec.encode(slice).length <= EntrySlices.BYTES_MAX);
     }
 

@@ -6,7 +6,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Outcome;
@@ -22,7 +22,7 @@ class ReplicaReadsTest {
     void aReadThatBreaksAnInvariantIsRefusedAndStopsNothing() {
         Host host = new World(1).machine("router").start();
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), order -> {});
-        ledger.apply(new Command.Revise(new Revision(1, 0, "init", 0, new DeskChange.Together(List.of()))), 0);
+        ledger.apply(new DeskCommand.Revise(new Revision(1, 0, "init", 0, new DeskChange.Together(List.of()))), 0);
         ReplicaReads reads = new ReplicaReads(
                 host, host.newLoop("shard"), Runnable::run, new CommittedLedger(() -> ledger), null, 0, contract -> {
                     Invariant.check(false, "the time is not known");

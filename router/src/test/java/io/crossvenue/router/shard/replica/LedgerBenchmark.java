@@ -11,8 +11,11 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerState;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -74,7 +77,8 @@ public final class LedgerBenchmark {
                 new DeskChange.PutTraders(IntStream.range(0, TRADERS)
                         .mapToObj(i -> new Trader("T" + i, Role.TRADER, List.of(), Limits.DEFAULT))
                         .toList())));
-        replay(entry(List.of(new Command.Revise(new Revision(1, 0, "bench", 0, desk)), new Command.SkipTo(number))));
+        replay(entry(List.of(
+                new DeskCommand.Revise(new Revision(1, 0, "bench", 0, desk)), new ShardCommand.SkipTo(number))));
     }
 
     /** Takes the number of resting orders. */
@@ -141,7 +145,7 @@ public final class LedgerBenchmark {
                         replay(log.get(i));
                         if (i % (PARENTS_PER_SECOND / PARENTS_PER_ENTRY) == 0) {
                             hash.update(ledger.orders().image(), ledger.desk(), ledger.smallParts());
-                            ledger.apply(new Command.Evict(secondAgo), 0);
+                            ledger.apply(new ShardCommand.Evict(secondAgo), 0);
                             secondAgo = ledger.version();
                         }
                     }
@@ -163,7 +167,7 @@ public final class LedgerBenchmark {
                     log.add(entry(List.of(
                             new Command.Amend(
                                     order, new Amendment("a" + order + "." + place, 0, 5_200 + place % 2), FRESH, "T"),
-                            new Command.Spare(order, ""),
+                            new OrderEdit.RaiseChildCap(order, ""),
                             report(order, place, ChildState.CANCELLED, 0, 0),
                             route(order, 100, true),
                             report(order, place + 1, ChildState.WORKING, 0, 0))));

@@ -1,0 +1,58 @@
+package io.crossvenue.core.lead.expiry;
+
+import io.crossvenue.core.lead.expiry.CancelQueue.Crowd;
+import io.crossvenue.core.lead.expiry.Expiries.Due;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** How the cancels of expiring orders would queue at the leader, and at each venue. */
+final class CancelForecast {
+    /** A child can fill for this long after its expiry, while it waits for the leader. */
+    private static final long LEADER_GRACE_MICROS = 250_000;
+
+    /**
+     * At {@link #VENUE_SHARE} this is a quarter of a second's messages. That many can go by the expiry: those that
+     * children and queries must leave unspent, and those of the 100 ms by which the cancels start ahead.
+     */
+    private static final long VENUE_BURST_MICROS = 500_000;
+
+    /** Other orders need messages too. */
+    private static final double VENUE_SHARE = 0.5;
+
+    final CancelQueue atLeader;
+    final Map<String, CancelQueue> atVenues = new LinkedHashMap<>();
+
+    /** No order that expires later could need withdrawing yet. */
+    final long horizonMicros;
+
+    /** Of that many orders, counting on that share of each rate, if withdrawals began at {@code soonMicros}. */
+    CancelForecast(int orders, double leaderPerSec, Map<String, Double> venuesPerSec, double share, long soonMicros) {
+        atLeader = new CancelQueue(share * leaderPerSec, LEADER_GRACE_MICROS, soonMicros);
+        venuesPerSec.forEach((venue, perSec) ->
+                atVenues.put(venue, new CancelQueue(share * VENUE_SHARE * perSec, VENUE_BURST_MICROS, soonMicros)));
+        horizonMicros = atVenues.values().stream()
+                .mapToLong(cancels -> cancels.horizonMicros(orders))
+                .reduce(atLeader.horizonMicros(orders), Math::max);
+    }
+
+    /** Earliest first. */
+    void add(Due due) {
+        atLeader.add(due);
+        CancelQueue atVenue = atVenues.get(due.venue());
+        if (atVenue != null) {
+            atVenue.add(due);
+        }
+    }
+
+    /** The crowd with the largest surplus, if any has one. */
+    @Nullable
+    Crowd worst() {
+        Crowd worst = atLeader.worst();
+        for (CancelQueue cancels : atVenues.values()) {
+            Crowd there = cancels.worst();
+            worst = there != null && (worst == null || there.surplus() > worst.surplus()) ? there : worst;
+        }
+        return worst;
+    }
+}

@@ -1,0 +1,56 @@
+package io.crossvenue.core.lead.expiry;
+
+import io.crossvenue.core.lead.expiry.Expiries.Due;
+import org.jspecify.annotations.Nullable;
+
+/** Foresees how the cancels of expiring orders would queue at something that passes only so many a second. */
+final class CancelQueue {
+    private final long gapMicros;
+    private final long graceMicros;
+    private final long soonMicros;
+    private @Nullable Due first;
+    private long cancelledAtMicros;
+    private @Nullable Crowd worst;
+
+    /** Orders whose cancels would queue behind each other, and how many of them cannot wait until {@code soonMicros}. */
+    record Crowd(Due first, Due last, long surplus) {
+        boolean covers(Due due) {
+            return due.atMicros() >= first.atMicros() && due.atMicros() <= last.atMicros();
+        }
+
+        boolean overlaps(Crowd other) {
+            return covers(other.first) || other.covers(first);
+        }
+    }
+
+    CancelQueue(double perSec, long graceMicros, long soonMicros) {
+        this.graceMicros = graceMicros;
+        gapMicros = (long) Math.ceil(1e6 / perSec);
+        this.soonMicros = soonMicros;
+    }
+
+    /** Of this many orders, none that expires after this time could need withdrawing yet. It is 0 if none ever could. */
+    long horizonMicros(int orders) {
+        return orders * gapMicros <= graceMicros ? 0 : soonMicros + orders * gapMicros;
+    }
+
+    /** Earliest first. */
+    void add(Due due) {
+        if (first == null || due.atMicros() >= cancelledAtMicros) {
+            first = due;
+            cancelledAtMicros = due.atMicros();
+        }
+        cancelledAtMicros += gapMicros;
+        long lateMicros = cancelledAtMicros - due.atMicros() - graceMicros;
+        long surplus = (lateMicros - Math.max(0, first.atMicros() - soonMicros)) / gapMicros;
+        if (surplus > (worst == null ? 0 : worst.surplus)) {
+            worst = new Crowd(first, due, surplus);
+        }
+    }
+
+    /** The crowd with the largest surplus, if any has one. */
+    @Nullable
+    Crowd worst() {
+        return worst;
+    }
+}

@@ -1,0 +1,54 @@
+package io.crossvenue.core.lead.jobs;
+
+import io.crossvenue.core.Time;
+import java.util.function.BooleanSupplier;
+
+/** Clocks that stand still while one order is planned, which would otherwise read them some hundred times. */
+public final class HeldTime implements Time {
+    private final Time time;
+    private boolean held;
+    private long nowNs;
+    private long wallMicros;
+    private long latestMicros;
+
+    public HeldTime(Time time) {
+        this.time = time;
+    }
+
+    public void hold() {
+        nowNs = time.nowNs();
+        // Read first, so that it is ahead of the other only if the clocks disagree.
+        latestMicros = time.latestMicros();
+        wallMicros = time.wallMicros();
+        held = true;
+    }
+
+    public void release() {
+        held = false;
+    }
+
+    @Override
+    public long nowNs() {
+        return held ? nowNs : time.nowNs();
+    }
+
+    @Override
+    public long wallMicros() {
+        return held ? wallMicros : time.wallMicros();
+    }
+
+    @Override
+    public long latestMicros() {
+        return held ? latestMicros : time.latestMicros();
+    }
+
+    @Override
+    public Alarm after(long delayNs, Runnable task) {
+        return time.after(delayNs, task);
+    }
+
+    @Override
+    public void inSlices(BooleanSupplier step) {
+        time.inSlices(step);
+    }
+}

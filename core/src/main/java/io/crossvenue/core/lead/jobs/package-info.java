@@ -1,0 +1,5 @@
+/**
+ * Shares a leader's one thread. Orders queue here for a decision, and a job that visits many orders runs in slices, so
+ * that it holds up nobody else.
+ */
+package io.crossvenue.core.lead.jobs;

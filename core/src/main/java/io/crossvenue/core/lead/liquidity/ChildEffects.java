@@ -1,0 +1,162 @@
+package io.crossvenue.core.lead.liquidity;
+
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.market.ClaimSweep;
+import io.crossvenue.core.market.Moment;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+
+/** Keeps track of what each child has done to its venue's book, for as long as the feed may not show that. */
+public final class ChildEffects {
+    private final Liquidity liquidity;
+    private final ClaimSweep sweep = new ClaimSweep();
+
+    public ChildEffects(Liquidity liquidity) {
+        this.liquidity = liquidity;
+    }
+
+    public void proposed(Order order, Child child) {
+        liquidity.opened(order, child);
+        if (child.intent().resting()) {
+            bookOf(order, child).markUnshown(child.id(), Liquidity.ownChild(order, child), child.atRisk());
+        }
+    }
+
+    /** A taker's claims end once the feed has passed its arrival, so that no order waits for its acknowledgement. */
+    public void sent(Order order, Child child) {
+        if (!child.intent().resting()) {
+            Gateway gateway = liquidity.gateway(child);
+            bookOf(order, child).arrives(child.id(), gateway.firstArrivalMicros(), gateway.usualLastArrivalMicros());
+        }
+    }
+
+    /** The child's venue has told of it for the first time, and it is open. */
+    public void acknowledged(Order order, Child child, Moment when) {
+        if (child.intent().resting()) {
+            OwnBook book = bookOf(order, child);
+            book.resize(Liquidity.ownChild(order, child), child.atRisk());
+            book.arrives(child.id(), when.venueMicros(), when.venueMicros());
+            liquidity.restingSizes.acknowledged(order, child);
+        }
+    }
+
+    /** Its venue does not have the child, so none of the size at its price is the child's. It keeps that price. */
+    public void absent(Order order, Child child) {
+        if (child.intent().resting()) {
+            bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
+        }
+    }
+
+    /** Call it after each report about a child that was open, and before {@link #ended}. */
+    public void filled(Order order, Child before, Child after, Moment when) {
+        boolean markedAtItsEnd = after.state() == ChildState.FILLED && after.settled();
+        if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
+            long size = after.filled() - before.filled();
+            markLeft(bookOf(order, after), Liquidity.ownChild(order, after), size, when, false);
+        }
+    }
+
+    /** The feed may show that a resting child is smaller before its venue confirms that. */
+    public void reducing(Order order, Child child, long toSize) {
+        long less = child.intent().size() - toSize;
+        bookOf(order, child).markUnshown(shrinking(child), Liquidity.ownChild(order, child), less);
+    }
+
+    public void reduced(Order order, Child before, Child after) {
+        OwnBook book = bookOf(order, after);
+        book.release(shrinking(after));
+        Moment byNow = new Moment(liquidity.gateway(after).firstArrivalMicros(), false);
+        markLeft(book, Liquidity.ownChild(order, after), before.atRisk() - after.atRisk(), byNow, false);
+    }
+
+    /** The feed may show that a resting child has gone before its venue confirms the cancel. */
+    public void cancelling(Order order, Child child) {
+        if (child.intent().resting() && !child.state().ended()) {
+            bookOf(order, child).markUnshown(leaving(child), Liquidity.ownChild(order, child), child.atRisk());
+        }
+    }
+
+    public void ended(Order order, Child child, Moment when) {
+        Own ours = Liquidity.ownChild(order, child);
+        OwnBook book = bookOf(order, child);
+        if (ours.resting()) {
+            leftBook(book, ours, child, when);
+        } else if (child.itemised() == child.filled()) {
+            book.release(child.id());
+            markFills(book, order, child, when);
+        }
+        if (!ours.resting() && child.state() == ChildState.CANCELLED) {
+            book.markGone(ours.side(), ours.price(), when);
+        }
+        liquidity.closed(order, child);
+        liquidity.restingSizes.ended(order, child);
+        sweep.childEnded(book, liquidity.feed(child.venue()));
+    }
+
+    private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
+        boolean shown = !book.release(child.id());
+        book.release(leaving(child));
+        book.release(shrinking(child));
+        long size = switch (child.state()) {
+            case CANCELLED -> child.intent().size() - child.filled();
+            case FILLED -> book.sizeOf(ours);
+            default -> 0;
+        };
+        // After a reduction that was never confirmed, the venue may have had less.
+        markLeft(
+                book,
+                ours,
+                size,
+                when,
+                shown && child.intent().leastSize() == child.intent().size());
+    }
+
+    /**
+     * Size that has left a resting child stays on the feed for a while, where it must not pass for another firm's.
+     *
+     * @param shown the feed is known to have shown that size
+     */
+    private static void markLeft(OwnBook book, Own ours, long size, Moment when, boolean shown) {
+        if (size > 0) {
+            book.markTaken(
+                    ours.side().opposite(), ours.price(), size, new Moment(when.venueMicros(), when.exact() && shown));
+        }
+    }
+
+    /** A child takes the best size that there is, which may not be the size that it had claimed. */
+    private static void markFills(OwnBook book, Order order, Child child, Moment when) {
+        long left = child.filled();
+        for (int i = order.fills().size() - 1; i >= 0 && left > 0; i--) {
+            Fill fill = order.fills().get(i);
+            if (fill.childId().equals(child.id())) {
+                left -= fill.size();
+                boolean timed = fill.venueAtMicros() != 0 && fill.venueAtMicros() <= when.venueMicros();
+                book.markTaken(
+                        order.terms().yesSide(),
+                        order.terms().outcome().price(fill.price(), Outcome.YES),
+                        fill.size(),
+                        timed ? new Moment(fill.venueAtMicros(), true) : when);
+            }
+        }
+    }
+
+    private static String leaving(Child child) {
+        return child.id() + "/leaving";
+    }
+
+    private static String shrinking(Child child) {
+        return child.id() + "/shrinking";
+    }
+
+    /** Claims are otherwise dropped only when an order could take from the book, which may be never. */
+    private OwnBook bookOf(Order order, Child child) {
+        OwnBook book = liquidity.own(order.key().contract()).on(child.venue());
+        book.expireClaims(liquidity.feed(child.venue()));
+        return book;
+    }
+}

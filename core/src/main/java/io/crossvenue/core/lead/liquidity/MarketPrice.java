@@ -1,0 +1,66 @@
+package io.crossvenue.core.lead.liquidity;
+
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.stream.Stream;
+
+/** The price that the limit on distance measures from, for one side of one outcome. The desk's own orders are no market. */
+public final class MarketPrice {
+    /** Those that may trade. */
+    public final List<Book> tradable;
+
+    private final Liquidity liquidity;
+    private final Outcome outcome;
+    private final Side side;
+
+    public MarketPrice(Liquidity liquidity, String contract, Outcome outcome, Side side) {
+        this.liquidity = liquidity;
+        this.outcome = outcome;
+        this.side = side;
+        tradable = liquidity.books(contract).stream()
+                .filter(book -> book.state() == Book.State.OPEN || book.state() == Book.State.AWAITED)
+                .toList();
+    }
+
+    /** By what this replica has seen. A halted venue's frozen prices are the market only while no other venue has one. */
+    public OptionalInt seen() {
+        return market(tradable.stream().filter(book -> !book.feed().halted()).toList())
+                .or(() -> market(tradable))
+                .stream()
+                .mapToInt(cost -> Math.toIntExact(side.cost(cost)))
+                .findFirst();
+    }
+
+    /** The cost of the best offer. With none, the best price on the order's own side stands in, and then the last of each. */
+    private Optional<Long> market(List<Book> books) {
+        Optional<Long> ownSide = shown(books, side.opposite()).max(Long::compare);
+        // The offer of a silent feed still counts, unless the market has since moved past it.
+        Stream<Long> silent = last(books.stream().filter(Book::stale).toList(), side)
+                .filter(cost -> ownSide.isEmpty() || cost > ownSide.get());
+        return Stream.concat(shown(books, side), silent)
+                .min(Long::compare)
+                .or(() -> ownSide)
+                .or(() -> last(books, side).min(Long::compare))
+                .or(() -> last(books, side.opposite()).max(Long::compare));
+    }
+
+    private Stream<Long> shown(List<Book> books, Side taker) {
+        return books.stream()
+                .map(book -> liquidity.othersBest(book, outcome, taker, price -> true))
+                .filter(Objects::nonNull)
+                .map(level -> side.cost(level.price()));
+    }
+
+    private Stream<Long> last(List<Book> books, Side taker) {
+        Side maker = outcome.side(taker, Outcome.YES).opposite();
+        return books.stream()
+                .map(book -> book.lastPrice(maker))
+                .filter(price -> price != 0)
+                .map(price -> side.cost(Outcome.YES.price(price, outcome)));
+    }
+}

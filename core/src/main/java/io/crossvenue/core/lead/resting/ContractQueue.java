@@ -1,0 +1,288 @@
+package io.crossvenue.core.lead.resting;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.OrderWalk;
+import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnLevel;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Side;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One contract's orders that wait for size, in price and time order. While no book shows a price within a limit and all
+ * their size is at venues, they cost nothing: no timer runs, and the books report only prices that reach a limit.
+ */
+public final class ContractQueue implements Book.Watcher {
+    /** Claims run out and venues come back without any book changing, so orders that may gain are looked at this often. */
+    private static final long ROUND_NS = 250 * Time.MILLIS;
+
+    /** A long queue is reviewed to its end less often: one order in this long, on average. */
+    private static final long ROUND_EACH_NS = Time.MILLIS / 10;
+
+    /** A book change is offered to the boldest orders until this many in a row pass it over. A round sees to the rest. */
+    private static final int PASSES_MAX = 8;
+
+    private final String contract;
+    private final Context context;
+    private final Sides all = new Sides();
+    /** Those that have size at no venue, and may yet place it. */
+    private final Sides free = new Sides();
+    /** Those that never take, and must stay short of the other side. */
+    private final Sides posted = new Sides();
+
+    private final OrderWalk<Place> attendFree;
+    private final OrderWalk<Place> attendAll;
+    /** Starts again at each change, so that new size is offered to the boldest orders first. */
+    private final OrderWalk<Place> reviewFirst;
+    /** Runs to its end, so that a long queue's last orders get their turn however often the books change. */
+    private final OrderWalk<Place> reviewAll;
+
+    private final OrderWalk<Place> guardPosted;
+
+    /** The boldest limits, or prices that no book shows. */
+    private int highestBuy;
+
+    private int lowestSell = Dollars.ONE;
+    private boolean watching;
+    private Time.@Nullable Alarm round;
+    private int passes;
+    /** What the last reviews to the end took, less the rounds since. */
+    private long reviewDebtNs;
+
+    /** What all of a leader's queues share. */
+    record Context(
+            Proposals proposals,
+            Liquidity liquidity,
+            ChildRecalls recalls,
+            Decisions decisions,
+            Time time,
+            Consumer<ContractQueue> changed) {}
+
+    /** An order's place in price and time order: the bolder its limit, the lower its rank. */
+    public record Place(long rank, long order) implements Comparable<Place> {
+        public static Place of(Order order) {
+            return new Place(-order.terms().yesSide().cost(order.terms().yesLimit()), order.number());
+        }
+
+        @Override
+        public int compareTo(Place other) {
+            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(order, other.order);
+        }
+    }
+
+    private static final class Sides {
+        final NavigableSet<Place> buys = new TreeSet<>();
+        final NavigableSet<Place> sells = new TreeSet<>();
+
+        boolean isEmpty() {
+            return buys.isEmpty() && sells.isEmpty();
+        }
+
+        List<OrderWalk.Members<Place>> both() {
+            return List.of(OrderWalk.Members.of(buys), OrderWalk.Members.of(sells));
+        }
+
+        void move(Side side, @Nullable Place from, @Nullable Place to) {
+            NavigableSet<Place> places = side == Side.BUY ? buys : sells;
+            if (from != null) {
+                places.remove(from);
+            }
+            if (to != null) {
+                places.add(to);
+            }
+        }
+    }
+
+    ContractQueue(String contract, Context context) {
+        this.contract = contract;
+        this.context = context;
+        PacedJobs reviews = context.decisions.reviews;
+        PacedJobs sweeps = context.decisions.sweeps;
+        attendFree = new OrderWalk<>(sweeps::run, free.both(), this::attend);
+        attendAll = new OrderWalk<>(sweeps::run, all.both(), this::attend);
+        reviewFirst = new OrderWalk<>(reviews::run, all.both(), this::reviewBriefly);
+        reviewAll = new OrderWalk<>(reviews::run, all.both(), this::reviewInRound);
+        guardPosted =
+                new OrderWalk<>(context.time::inSlices, posted.both(), place -> context.recalls.guard(order(place)));
+    }
+
+    boolean isEmpty() {
+        return all.isEmpty();
+    }
+
+    /** A place is null before the order is known, and once it has finished. */
+    void follow(Order order, @Nullable Place from, @Nullable Place to) {
+        Side side = order.terms().yesSide();
+        free.move(side, from, order.free() > 0 && order.hold() != Hold.EXPIRING ? to : null);
+        if (to == null || !to.equals(from)) {
+            all.move(side, from, to);
+            if (order.terms().options().postOnly()) {
+                posted.move(side, from, to);
+            }
+            followLimits();
+        }
+        if (to != null) {
+            startRounds();
+        }
+    }
+
+    /** Call it again when the contract may have new books or fees. */
+    void watch() {
+        watching = true;
+        for (Book book : books()) {
+            book.watch(this);
+            book.watchOffers(lowestSell, highestBuy);
+        }
+        startRounds();
+    }
+
+    void close() {
+        if (watching) {
+            watching = false;
+            books().forEach(book -> book.watch(null));
+        }
+        if (round != null) {
+            round.cancel();
+        }
+    }
+
+    /** Offers what the books now show to the boldest orders. */
+    void review() {
+        if (!posted.isEmpty()) {
+            guardPosted.start();
+        }
+        passes = 0;
+        reviewFirst.restart();
+    }
+
+    @Override
+    public void offered() {
+        context.changed.accept(this);
+        startRounds();
+    }
+
+    @Override
+    public void levelChanged(Book book, Side maker, int price, long size) {
+        OwnBook ours = context.liquidity.own(book);
+        OwnLevel level = ours.restingAt(maker, price);
+        if (level == null) {
+            book.watchLevels(maker, ours.restingPriceBits(maker));
+        } else if (level.total() > size) {
+            level.eachOver(size, context.liquidity.gateway(book)::suspect);
+        }
+    }
+
+    @Override
+    public void stateChanged() {
+        attendAll.start();
+        startRounds();
+    }
+
+    private void followLimits() {
+        int buy = all.buys.isEmpty() ? 0 : (int) -all.buys.first().rank;
+        int sell = all.sells.isEmpty() ? Dollars.ONE : (int) all.sells.first().rank;
+        if (buy != highestBuy || sell != lowestSell) {
+            highestBuy = buy;
+            lowestSell = sell;
+            if (watching) {
+                watch();
+            }
+        }
+    }
+
+    private void startRounds() {
+        if (watching && round == null) {
+            // In a slice, because a new leader's first rounds all fall due together.
+            round = context.time.after(ROUND_NS, () -> context.time.inSlices(this::runRound));
+        }
+    }
+
+    private boolean runRound() {
+        round = null;
+        reviewDebtNs = Math.max(0, reviewDebtNs - ROUND_NS);
+        boolean reached = watching && reachesALimit();
+        if (reached || !free.isEmpty()) {
+            startRounds();
+        }
+        if (!free.isEmpty()) {
+            attendFree.start();
+        }
+        if (reached && reviewDebtNs == 0 && !reviewAll.isUnderWay()) {
+            reviewAll.start();
+        } else if (reached) {
+            review();
+        }
+        if (reached && !posted.isEmpty()) {
+            guardPosted.start();
+        }
+        return false;
+    }
+
+    /** If not, no review can find anything. */
+    private boolean reachesALimit() {
+        for (Book book : books()) {
+            Ladder asks = book.side(Side.SELL);
+            Ladder bids = book.side(Side.BUY);
+            if (context.liquidity.rules(book).paysTakers()
+                    || (highestBuy > 0 && asks.depth() > 0 && asks.price(0) <= highestBuy)
+                    || (lowestSell < Dollars.ONE && bids.depth() > 0 && bids.price(0) >= lowestSell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean reviewBriefly(Place place) {
+        ChildRecalls.Review outcome = review(place);
+        if (outcome == ChildRecalls.Review.PASSED_OVER) {
+            passes++;
+        } else if (outcome != ChildRecalls.Review.NOT_ASKED) {
+            passes = 0;
+        }
+        if (passes == PASSES_MAX) {
+            passes = 0;
+            return false;
+        }
+        return outcome != ChildRecalls.Review.NOTHING_OFFERED;
+    }
+
+    private boolean reviewInRound(Place place) {
+        reviewDebtNs += ROUND_EACH_NS;
+        return review(place) != ChildRecalls.Review.NOTHING_OFFERED;
+    }
+
+    private ChildRecalls.Review review(Place place) {
+        ChildRecalls.Review outcome = context.recalls.review(order(place));
+        if (outcome == ChildRecalls.Review.MOVED) {
+            context.decisions.reviews.actedOn(place.order);
+        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
+            context.decisions.reviews.attend(place.order);
+        }
+        return outcome;
+    }
+
+    private boolean attend(Place place) {
+        context.decisions.sweeps.attend(place.order);
+        return true;
+    }
+
+    private Order order(Place place) {
+        return context.proposals.order(place.order);
+    }
+
+    private List<Book> books() {
+        return context.liquidity.books(contract);
+    }
+}

@@ -1,0 +1,101 @@
+package io.crossvenue.core.lead.resting;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.expiry.Expiries;
+import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.routing.OrderWork;
+import io.crossvenue.core.order.Order;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
+public final class RestingOrders {
+    /** Book changes are gathered for this long, so that a hot contract is not planned at the rate of its feed. */
+    private static final long GATHER_NS = Time.MILLIS;
+
+    private final Liquidity liquidity;
+    private final ContractQueue.Context context;
+    private final Time time;
+    private final Expiries expiries;
+    private final Map<String, ContractQueue> contracts = new LinkedHashMap<>();
+    private final Map<Long, ContractQueue.Place> places = new HashMap<>();
+    private final Set<ContractQueue> changed = new LinkedHashSet<>();
+    private boolean started;
+
+    public RestingOrders(
+            Proposals proposals, Liquidity liquidity, ChildRecalls recalls, Decisions decisions, Time time) {
+        this.liquidity = liquidity;
+        this.time = time;
+        context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
+        expiries = new Expiries(proposals, liquidity, time, decisions, recalls::distance);
+    }
+
+    /** Follows an order as it is made, amended and finished. */
+    public void follow(Order order) {
+        if (!OrderWork.patient(order.terms())) {
+            return;
+        }
+        liquidity.resized(order);
+        ContractQueue.Place place = order.isFinal() ? null : ContractQueue.Place.of(order);
+        ContractQueue.Place old = place == null ? places.remove(order.number()) : places.put(order.number(), place);
+        if (old == null && place == null) {
+            return;
+        }
+        expiries.follow(order);
+
+        String contract = order.key().contract();
+        ContractQueue queue = contracts.computeIfAbsent(contract, this::open);
+        queue.follow(order, old, place);
+        if (queue.isEmpty()) {
+            contracts.remove(contract);
+            queue.close();
+        }
+    }
+
+    /** Until now no book is watched and no timer is set, so that a new leader's time goes to inheriting orders. */
+    public void start() {
+        started = true;
+        expiries.start();
+        watchBooks();
+    }
+
+    /** Call it again when a contract may have other books or fees. A round finds what changed before its turn. */
+    public void watchBooks() {
+        Iterator<String> names = List.copyOf(contracts.keySet()).iterator();
+        time.inSlices(() -> {
+            ContractQueue queue = started && names.hasNext() ? contracts.get(names.next()) : null;
+            if (queue != null) {
+                queue.watch();
+            }
+            return started && names.hasNext();
+        });
+    }
+
+    public void close() {
+        contracts.values().forEach(ContractQueue::close);
+    }
+
+    private ContractQueue open(String contract) {
+        ContractQueue queue = new ContractQueue(contract, context);
+        if (started) {
+            queue.watch();
+        }
+        return queue;
+    }
+
+    private void markChanged(ContractQueue queue) {
+        if (changed.add(queue) && changed.size() == 1) {
+            time.after(GATHER_NS, () -> {
+                changed.forEach(ContractQueue::review);
+                changed.clear();
+            });
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/** Turns offers into one round of children, by net price alone. Each child is aimed at exactly the size that it wants. */
+public final class ChildPlanner {
+    private final Tactics tactics;
+
+    /**
+     * @param legs those that are best however the doubts turn out
+     * @param doubtful how much of the order may yet get size that is in doubt
+     * @param fallback what that share would take if none of it were there
+     */
+    record Round(List<Offer> legs, long doubtful, List<Offer> fallback) {}
+
+    public ChildPlanner(Tactics tactics) {
+        this.tactics = tactics;
+    }
+
+    /** A venue whose part is under its least size gets that size or nothing, whichever is better for the order. */
+    public List<Offer> split(List<Offer> offers, Terms terms, long size) {
+        return split(offers, List.of(), terms, size);
+    }
+
+    /** @param floors the first contracts of some offers, which are taken whatever they cost */
+    private List<Offer> split(List<Offer> offers, List<Offer> floors, Terms terms, long size) {
+        List<Offer> legs =
+                floors.isEmpty() ? tactics.split(offers, terms, size) : splitAbove(offers, floors, terms, size);
+        for (Offer leg : legs) {
+            if (tooSmall(leg)) {
+                List<Offer> without = split(
+                        offers.stream()
+                                .filter(offer -> !offer.book().equals(leg.book()))
+                                .toList(),
+                        floors,
+                        terms,
+                        size);
+                Offer floor = first(leg.rules().minTakingSize(), leg, offers, terms);
+                if (tooSmall(floor) || Offer.size(floors) + floor.size() > size) {
+                    return without;
+                }
+                List<Offer> with = split(
+                        offers, Stream.concat(floors.stream(), Stream.of(floor)).toList(), terms, size);
+                return better(with, without, terms) ? with : without;
+            }
+        }
+        return legs;
+    }
+
+    private List<Offer> splitAbove(List<Offer> offers, List<Offer> floors, Terms terms, long size) {
+        List<Offer> above = tactics.split(Planner.without(offers, floors), terms, size - Offer.size(floors));
+        Map<Book, Offer> legs = new LinkedHashMap<>();
+        Stream.concat(above.stream(), floors.stream())
+                .forEach(part -> legs.merge(
+                        part.book(), part, (one, other) -> first(one.size() + other.size(), part, offers, terms)));
+        return List.copyOf(legs.values());
+    }
+
+    /** So many contracts of the offer that the leg is part of. */
+    private static Offer first(long size, Offer leg, List<Offer> offers, Terms terms) {
+        return Planner.split(List.of(Objects.requireNonNull(Offer.on(leg.book(), offers))), terms.side(), size)
+                .get(0);
+    }
+
+    /** @param atMost the offers as they would be if all the size in doubt were free; empty if none is */
+    Round round(List<Offer> offers, List<Offer> atMost, Terms terms, long size) {
+        List<Offer> sure = split(offers, terms, size);
+        List<Offer> hoped = atMost.isEmpty() ? atMost : split(atMost, terms, size);
+        if (hoped.isEmpty() || !better(hoped, sure, terms)) {
+            return new Round(sure, 0, List.of());
+        }
+        List<Offer> legs = Planner.split(sure, terms.side(), Planner.sharedSize(sure, hoped)).stream()
+                .filter(leg -> !tooSmall(leg))
+                .toList();
+        return new Round(legs, Offer.size(hoped) - Offer.size(legs), Planner.without(sure, legs));
+    }
+
+    private static boolean better(List<Offer> legs, List<Offer> than, Terms terms) {
+        long more = Offer.size(legs) - Offer.size(than);
+        return more > 0 || (more == 0 && Offer.surplusMicros(legs, terms) > Offer.surplusMicros(than, terms));
+    }
+
+    private static boolean tooSmall(Offer leg) {
+        return leg.size() < leg.rules().minTakingSize();
+    }
+}

@@ -1,0 +1,99 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.liquidity.VenueQueues;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import io.crossvenue.core.plan.Quote;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
+public final class MarketSurvey {
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final SteppingAside aside;
+    private final ChildPlanner planner;
+    private final UnusedSize unused;
+
+    MarketSurvey(Proposals proposals, Liquidity liquidity, SteppingAside aside, ChildPlanner planner) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.aside = aside;
+        this.planner = planner;
+        unused = new UnusedSize(proposals, liquidity);
+    }
+
+    public Quote quote(String contract, Terms terms) {
+        SteppingAside.Choice choice = choose(contract, terms);
+        List<Quote.Leg> legs = planner.split(choice.offers(), terms, terms.size()).stream()
+                .map(leg -> leg.priced(terms))
+                .toList();
+        return new Quote(legs, arrival(contract, terms, choice));
+    }
+
+    /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
+    Stop shortfall(Order order, SteppingAside.Choice choice, Predicate<Book> usable) {
+        List<Book> chosen = liquidity.books(order);
+        if (chosen.stream()
+                .noneMatch(book -> liquidity.ready(book)
+                        || (liquidity.expected(book) && liquidity.gateway(book).loggedOn()))) {
+            return chosen.stream().anyMatch(book -> book.state() == Book.State.OPEN && liquidity.halted(book))
+                    ? Stop.VENUES_HALTED
+                    : Stop.NO_VENUE;
+        }
+        Terms terms = order.terms();
+        return PassedOver.shortfall(unused.levels(order.key().contract(), terms, List.of(), choice, usable));
+    }
+
+    public ListingState state(Book book) {
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
+    }
+
+    /** What a new order with these terms could take, among the books that are {@link #inReach in reach}. */
+    public SteppingAside.Choice choose(String contract, Terms terms) {
+        long waitNs = OrderWork.waitForNs(terms, proposals.atMicros());
+        return aside.choose(contract, terms, terms.size(), book -> inReach(book, terms), book -> waitNs, null);
+    }
+
+    public Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
+        List<Level> seen = new ArrayList<>();
+        for (Book book : liquidity.books(contract)) {
+            Level top = liquidity.othersBest(book, terms.outcome(), terms.side(), price -> true);
+            if (top != null) {
+                seen.add(top);
+            }
+        }
+        seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
+        List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
+        List<PassedOver> passedOver = unused.levels(contract, terms, legs, choice, book -> inReach(book, terms));
+        Offer best = Planner.bestSingle(choice.offers(), terms);
+        return best == null
+                ? new Arrival(seen, "", 0, 0, passedOver, 0)
+                : new Arrival(
+                        seen,
+                        best.venue(),
+                        best.size(),
+                        best.priced(terms).surplusMicros(),
+                        passedOver,
+                        choice.savingMicros());
+    }
+
+    boolean inReach(Book book, Terms terms) {
+        return liquidity.counts(book, terms, VenueQueues.NEWEST, OrderWork.waitForNs(terms, proposals.atMicros()))
+                && liquidity.gateway(book).expiry().mayTake(terms, OrderWork.firstRoundNs(terms));
+    }
+}

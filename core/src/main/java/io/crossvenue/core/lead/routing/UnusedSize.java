@@ -1,0 +1,122 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.PassedOver.Why;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the size within an order's limit that a round cannot use, and says why. */
+final class UnusedSize {
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+
+    UnusedSize(Proposals proposals, Liquidity liquidity) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+    }
+
+    /**
+     * Each venue's best such level for each cause. On a venue that has something to offer, it counts only if the order
+     * would have wanted it.
+     */
+    List<PassedOver> levels(
+            String contract, Terms terms, List<Offer> legs, SteppingAside.Choice choice, Predicate<Book> usable) {
+        long limitCost = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT);
+        boolean fallsShort = Offer.size(legs) < terms.size();
+        List<PassedOver> levels = new ArrayList<>(0);
+        for (Book book : liquidity.books(contract)) {
+            if (liquidity.showsWithinLimit(book, terms)) {
+                Offer offer = Offer.on(book, choice.offers());
+                long costMost = limitCost;
+                if (offer != null) {
+                    // A bite keeps the limit only by its fee's rounding, so its level can seem to be past the limit.
+                    costMost = fallsShort
+                            ? Math.max(limitCost, dearestCost(List.of(offer), terms.side()))
+                            : dearestCost(legs, terms.side()) - 1;
+                }
+                levels.addAll(onBook(book, terms, offer, costMost, usable));
+            }
+        }
+        return levels;
+    }
+
+    private List<PassedOver> onBook(
+            Book book, Terms terms, @Nullable Offer offer, long costMost, Predicate<Book> usable) {
+        Side taker = terms.yesSide();
+        Ladder ladder = book.side(taker.opposite());
+        OwnBook ours = liquidity.own(book);
+        ours.expireClaims(book.feed());
+        Why ofVenue = ruledOut(book, terms, usable);
+        Map<Why, PassedOver> found = new LinkedHashMap<>(0);
+        long offered = 0;
+        for (int rank = 0; rank < ladder.depth() && offered < terms.size(); rank++) {
+            int yesPrice = ladder.price(rank);
+            Level level = Offer.level(book, liquidity.rules(book), terms.outcome(), terms.side(), yesPrice, 0);
+            if (terms.side().cost(level.netMicros()) > costMost) {
+                break;
+            }
+            long others = ours.othersSize(taker.opposite(), yesPrice, ladder.size(rank));
+            long taken = offer == null ? 0 : offer.sizeAt(level.price());
+            offered += taken;
+            boolean blocked = ours.meets(taker, yesPrice)
+                    && (offer == null || taker.cost(yesPrice - offer.childYesPrice(terms)) > 0);
+            Why why = null;
+            if (others == 0) {
+                why = blocked ? Why.OWN_ORDER : null;
+            } else if (ofVenue != null) {
+                why = ofVenue;
+            } else if (ours.unclaimed(taker, yesPrice, others) > taken && offered < terms.size()) {
+                why = blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
+            } else if (others > taken && offered < terms.size()) {
+                why = Why.CLAIMED;
+            }
+            if (why != null && !found.containsKey(why)) {
+                long size = others == 0 ? ladder.size(rank) : others - taken;
+                found.put(why, new PassedOver(book.venue(), level.price(), size, why));
+            }
+            if (why != null && why != Why.OWN_ORDER && why != Why.CLAIMED) {
+                // The same keeps the order from every level behind this one, and says more than the desk's own size.
+                found.remove(Why.OWN_ORDER);
+                break;
+            }
+        }
+        return List.copyOf(found.values());
+    }
+
+    /** What keeps the order from the whole book, if anything does. */
+    private @Nullable Why ruledOut(Book book, Terms terms, Predicate<Book> usable) {
+        if (!terms.options().allows(book.venue())) {
+            return Why.NOT_CHOSEN;
+        } else if (terms.options().postOnly()) {
+            return Why.POST_ONLY;
+        } else if (!proposals.ledger().mayRouteTo(book.venue())) {
+            return Why.SWITCHED_OFF;
+        } else if (usable.test(book)) {
+            return null;
+        }
+        return liquidity.halted(book) ? Why.HALTED : Why.NO_CONTACT;
+    }
+
+    private static long dearestCost(List<Offer> legs, Side side) {
+        long cost = Long.MIN_VALUE;
+        for (Offer leg : legs) {
+            cost = Math.max(
+                    cost, side.cost(leg.levels().get(leg.levels().size() - 1).netMicros()));
+        }
+        return cost;
+    }
+}

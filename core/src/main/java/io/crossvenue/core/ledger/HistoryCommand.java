@@ -1,0 +1,127 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.history.HistoryIntegrity;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The commands that a ledger hands to its {@link HistoryIntegrity}, which notices and contains a loss of the log. */
+public sealed interface HistoryCommand extends Command {
+    /** A child is to be cancelled although its order goes on. The cancel leaves once this has committed. */
+    record CancelChild(long order, String childId) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().cancel(ledger.orders().byNumber(order), childId);
+        }
+    }
+
+    /** The venues' lists are checked from this time on, and the cancels of later orders are all logged. */
+    record BeginChecks(long sinceMicros) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().begin(sinceMicros);
+        }
+    }
+
+    /**
+     * A start with no witness. Open orders send nothing until these venues have listed their children.
+     *
+     * @param closed nor until {@link Reopened}; false in older logs
+     * @param copied the leader's data folder is a copy
+     */
+    record Restarted(long serial, long lastEntryMicros, List<String> venues, boolean closed, boolean copied)
+            implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().restarted(serial, lastEntryMicros, venues, closed, copied, atMicros);
+        }
+    }
+
+    /** The wait after a start also covers the venues that have joined the shard's desk since. */
+    record AwaitNewVenues() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().awaitNewVenues();
+        }
+    }
+
+    /** The wait for the other shards and for venues that are away is over. */
+    record Reopened() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().reopened();
+        }
+    }
+
+    /** An operator lets orders go on without this venue's list. */
+    record Waive(String venue, String by) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().waive(venue, by, atMicros);
+        }
+    }
+
+    /** The venue has listed every child that it had by this time on its clock, and they have been looked for. */
+    record Listed(String venue, long throughMicros) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().listed(venue, throughMicros);
+        }
+    }
+
+    /**
+     * The log has lost entries. Open orders are cancelled, and trading stops until an operator goes on.
+     *
+     * @param serial of replication's loss warning, or 0
+     * @param order the highest number known to be among what was lost, or 0
+     */
+    record HistoryLost(long serial, long order, String evidence) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().lost(serial, order, evidence, atMicros);
+        }
+    }
+
+    /** As {@link HistoryLost}, for a cancel that the log lacks. It is taken back if a pull turns out to have made it. */
+    record UnloggedCancel(String venue, String childId) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().unlogged(venue, childId, atMicros);
+        }
+    }
+
+    /**
+     * No archive has some finished orders through this version. The first time, that counts as {@link HistoryLost}.
+     *
+     * @param venues the shard is closed until they have listed all their children again; null in older logs
+     */
+    record ArchiveLost(long through, @Nullable List<String> venues) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().archiveLost(through, venues, atMicros);
+        }
+    }
+
+    /** A venue has children of these orders that the log lacks, so their submits must not be taken again. */
+    record NameForgotten(List<String> orderIds) implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().nameForgotten(orderIds, atMicros);
+        }
+    }
+
+    /** A venue cannot list its children, or some are too many to read, so a lost order may go unnamed. */
+    record Unlisted() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().unnamed(atMicros);
+        }
+    }
+
+    /** The forgotten orders are older than orders are kept. */
+    record DropForgotten() implements HistoryCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.integrity().dropForgotten();
+        }
+    }
+}

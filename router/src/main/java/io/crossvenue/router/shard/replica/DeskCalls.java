@@ -1,0 +1,67 @@
+package io.crossvenue.router.shard.replica;
+
+import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.Relisting;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.desk.DeskKeeper;
+import io.crossvenue.router.shard.leader.CallHandlers;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.reads.SharedConfirmations;
+
+/** Answers the calls that change the desk, or ask how far a shard's copy of it has come. */
+record DeskCalls(
+        RouterContext context,
+        LeaderTerm term,
+        Ledger committed,
+        DeskKeeper desk,
+        DeskWait deskWait,
+        SharedConfirmations confirmations) {
+    void addTo(CallHandlers handlers) {
+        handlers.on(Call.Revise.class, this::revise);
+        handlers.on(Call.TakeStop.class, this::takeStop);
+        handlers.on(Call.StageDesk.class, this::stage);
+        handlers.on(Call.CheckListings.class, this::checkListings);
+        handlers.on(
+                Call.ShowDesk.class, (caller, show) -> confirmations.whenConfirmed(() -> caller.tell(deskAt(caller))));
+        handlers.on(Call.AwaitDesk.class, this::await);
+    }
+
+    private void revise(Caller caller, Call.Revise revise) {
+        term.hurry(); // It may be a kill switch.
+        DeskVersion revised = desk.revise(revise.token(), caller.by(), revise.change(), context.lastWord(caller));
+        term.tellWhenCommitted(caller, new Notice.DeskAt(caller.id(), revised));
+    }
+
+    private void takeStop(Caller caller, Call.TakeStop take) {
+        term.hurry();
+        desk.take(take, context.lastWord(caller));
+        tellDesk(caller);
+    }
+
+    private void stage(Caller caller, Call.StageDesk stage) {
+        context.lastWord(caller).checkAge();
+        desk.stage(stage.token(), stage.index(), stage.slice());
+        tellDesk(caller);
+    }
+
+    private void checkListings(Caller caller, Call.CheckListings check) {
+        Relisting.check(term.leader.ahead(), check.contracts());
+        tellDesk(caller);
+    }
+
+    private void await(Caller caller, Call.AwaitDesk await) {
+        deskWait.until(caller, own -> own.past().includes(await.version()), () -> tellDesk(caller));
+    }
+
+    private void tellDesk(Caller caller) {
+        term.tellWhenCommitted(caller, deskAt(caller));
+    }
+
+    private Notice deskAt(Caller caller) {
+        return new Notice.DeskAt(caller.id(), committed.desk().version());
+    }
+}

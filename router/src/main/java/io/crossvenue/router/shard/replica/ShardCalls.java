@@ -1,0 +1,43 @@
+package io.crossvenue.router.shard.replica;
+
+import io.crossvenue.core.lead.HealthCheck;
+import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.leader.CallHandlers;
+import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.reads.SharedConfirmations;
+
+/** Answers the calls about the shard as a whole: how far it has committed, its health, and its wait for a venue. */
+record ShardCalls(
+        RouterContext context, LeaderTerm term, Ledger committed, Market market, SharedConfirmations confirmations) {
+    void addTo(CallHandlers handlers) {
+        handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
+        handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
+        handlers.on(Call.Waive.class, this::waive);
+    }
+
+    private void readIndex(Caller caller) {
+        confirmations.whenConfirmed(() -> caller.tell(new Notice.Confirmed(
+                caller.id(), committed.version(), committed.desk().version())));
+    }
+
+    private void showHealth(Caller caller) {
+        int router = context.settings().membership().self();
+        // A leader that has been replaced would show old switches as current.
+        confirmations.whenConfirmed(() -> term.tellWhenCommitted(
+                caller,
+                new Notice.HealthIs(
+                        caller.id(), HealthCheck.of(committed, term.leader, market, router, term.wallMicros()))));
+    }
+
+    private void waive(Caller caller, Call.Waive waive) {
+        context.lastWord(caller).checkAge();
+        term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by()));
+        term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
+    }
+}
