@@ -111,7 +111,7 @@ public final class SteppingAside {
         this.attend = attend;
     }
 
-    /** {@code doubting} is if given, the offers include the size that is in doubt for this turn. */
+    /** If {@code doubting} is given, the offers include the size that is in doubt for that priority. */
     public Choice choose(
             Order order, OrderWork work, long wanted, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
         long waitNs = work.asideLeftNs(order, time);
