@@ -18,7 +18,7 @@ public final class Violations {
         }
     }
 
-    List<Report.Violation> list() {
+    public List<Report.Violation> list() {
         return counts.entrySet().stream()
                 .map(kind -> new Report.Violation(
                         kind.getKey(), kind.getValue(), examples.getOrDefault(kind.getKey(), List.of())))

@@ -5,7 +5,6 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.lab.audit.Violations;
@@ -81,14 +80,12 @@ final class InvariantChecker {
     private final Scenario scenario;
     private final Set<String> submitted = new HashSet<>();
     private final Set<String> submittedUnderKill = new HashSet<>();
-    private final Map<HoldingAt, Holding> holdings = new HashMap<>();
+    private final HoldingsCheck holdings = new HoldingsCheck();
     private boolean ordersExpire;
     private boolean vouched;
     private boolean tradersLeft;
     private @Nullable Kill kill;
     private boolean halted;
-
-    private record HoldingAt(Path folder, long through, String trader, String contract) {}
 
     InvariantChecker(Scenario scenario) {
         this.scenario = scenario;
@@ -218,19 +215,8 @@ final class InvariantChecker {
         }
     }
 
-    /** For an archive that is not being copied. Holdings outlast the orders that they count. */
     void inspectHoldings(String router, Path folder, OrderStore store) {
-        for (int trader = 0; trader < scenario.traders(); trader++) {
-            for (int contract = 0; contract < scenario.contracts(); contract++) {
-                HoldingAt at = new HoldingAt(
-                        folder, store.through(), Scenario.traderName(trader), Scenario.contractName(contract));
-                Holding held = store.holding(at.trader, at.contract);
-                Holding first = holdings.computeIfAbsent(at, unused -> held);
-                if (!first.equals(held)) {
-                    violations.add("diverged", router + " has " + held + " for " + at + ", and another had " + first);
-                }
-            }
-        }
+        holdings.inspect(router, folder, store, violations);
     }
 
     boolean haveTradersLeft() {

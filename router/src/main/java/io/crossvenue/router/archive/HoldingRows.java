@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.util.function.BiConsumer;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
@@ -76,6 +77,14 @@ final class HoldingRows {
         }
         long stored = base.netYes() + (counter == null ? 0 : Tables.count(counter));
         return new Holding(stored + recent.netYes(trader, contract, through), Math.max(through, base.throughVersion()));
+    }
+
+    /** Names the trader and contract of each base and counter. */
+    void holders(BiConsumer<String, String> visitor) {
+        tables.scan(Table.GENERAL, Rows.HOLDINGS_START, Rows.HOLDINGS_END, (row, value) -> {
+            Rows.holder(row, visitor);
+            return true;
+        });
     }
 
     /** The next holdings for a peer, without the unindexed orders. */

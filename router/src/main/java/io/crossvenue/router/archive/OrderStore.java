@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.util.function.BiConsumer;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -158,6 +159,12 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         synchronized (this) { // A write came in between. It has all but ended, so the wait is short.
             return Objects.requireNonNull(holdings.read(recent, trader, contract));
         }
+    }
+
+    /** Names each trader and contract that may have a holding here, some of them twice. All others hold nothing. */
+    public synchronized void holders(BiConsumer<String, String> visitor) {
+        holdings.holders(visitor);
+        recent.holders(visitor);
     }
 
     @Override

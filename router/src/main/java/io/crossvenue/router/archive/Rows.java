@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossvenue.core.order.OrderKey;
@@ -69,6 +70,12 @@ final class Rows {
 
     static byte[] holding(String trader, String contract) {
         return ("h" + trader + '\0' + contract).getBytes(UTF_8);
+    }
+
+    /** Reads the trader and the contract back from a {@link #holding} key, or from the key just above it. */
+    static void holder(byte[] key, BiConsumer<String, String> visitor) {
+        String[] names = new String(key, 1, key.length - 1, UTF_8).split("\0", -1);
+        visitor.accept(names[0], names[1]);
     }
 
     static byte[] tradeTime(long block) {

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import java.util.function.BiConsumer;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.platform.Tables.Change;
@@ -150,6 +151,15 @@ final class Unindexed {
         for (int i = 0; i < size; i++) {
             if (traderIds[i] == id) {
                 visitor.accept(versions[i]);
+            }
+        }
+    }
+
+    /** Names the trader and contract of each order that changes a holding. */
+    synchronized void holders(BiConsumer<String, String> visitor) {
+        for (int i = 0; i < size; i++) {
+            if (changes[i] != 0) {
+                visitor.accept(traders.names.get(traderIds[i]), contracts.names.get(contractIds[i]));
             }
         }
     }
