@@ -133,12 +133,17 @@ public final class Venue {
         } else if (event instanceof VenueEvent.FeedGap) {
             feed.skipNextChanges();
             recordState();
+        } else if (event instanceof VenueEvent.Phantom phantom) {
+            begin(feed.phantoms().priced(contract(phantom.contract()), phantom), this::showPhantoms);
+        } else if (event instanceof VenueEvent.CancelByHand cancel) {
+            cancelByHand(cancel);
         } else if (event instanceof VenueEvent.Undo) {
             undoCount++;
             context.inForce().endAll();
+            showPhantoms();
             obey();
         } else {
-            begin(event);
+            begin(event, this::obey);
         }
     }
 
@@ -183,18 +188,18 @@ public final class Venue {
         recordStatsEachSecond();
     }
 
-    private void begin(VenueEvent event) {
+    private void begin(VenueEvent event, Runnable effect) {
         context.inForce().begin(event);
         if (event instanceof VenueEvent.Lasting lasting && lasting.forSec() != null) {
             long undoCountThen = undoCount;
             loop().schedule(Context.nanos(1000 * lasting.forSec()), () -> {
                 if (undoCount == undoCountThen) {
                     context.inForce().end(event);
-                    obey();
+                    effect.run();
                 }
             });
         }
-        obey();
+        effect.run();
     }
 
     /** Brings each part into line with the events in force. */
@@ -209,6 +214,20 @@ public final class Venue {
         feed.freeze(inForce.has(VenueEvent.FeedFreeze.class));
         recordState();
         market.wake();
+    }
+
+    /** It records no change of state, which would excuse the desk from finding the best price for a while. */
+    private void showPhantoms() {
+        feed.phantoms().show(context.inForce().all(VenueEvent.Phantom.class));
+    }
+
+    private void cancelByHand(VenueEvent.CancelByHand cancel) {
+        if (cancel.contract() == null) {
+            engine.cancelByHand(child -> true);
+        } else {
+            int contract = contract(cancel.contract());
+            engine.cancelByHand(child -> child.contract() == contract);
+        }
     }
 
     private void setListing(int contract, ListingSettings change) {

@@ -88,4 +88,50 @@ class EventsTest {
 
         assertThat(desk.bid("A-1", 50, 1).news()).containsExactly("A-1 REJECTED 0 REFUSED");
     }
+
+    @Test
+    void aPhantomIsShownUntilItEndsAndNeverTrades() {
+        Screen screen = rig.watch(1);
+        rig.book("asks: [['0.50', 10]]");
+        rig.play("do: 'phantom', contract: 'C0', side: 'sell', size: 7, forSec: 1");
+        rig.play("do: 'phantom', contract: 'C0', side: 'sell', price: '0.50', size: 5");
+
+        assertThat(screen.book())
+                .isEqualTo("| 7@49 15@50")
+                .isEqualTo(rig.watch(1).book());
+        assertThat(desk.take("A-1", 49, 7).news()).containsExactly("A-1 WORKING 0", "A-1 CANCELLED 0");
+        assertThat(desk.take("B-1", 50, 22).news()).endsWith("B-1 CANCELLED 10");
+        assertThat(screen.book()).isEqualTo("| 7@49 5@50");
+        rig.run(1000);
+        assertThat(screen.book()).isEqualTo("| 5@50");
+        assertThat(rig.recorded("state"))
+                .as("a change of state would excuse a bad price")
+                .hasSize(1);
+        rig.play("do: 'undo'");
+        assertThat(screen.book()).isEqualTo("|");
+    }
+
+    @Test
+    void aCancelByHandEndsTheOldestChildAsIfTheDeskHadAsked() {
+        desk.bid("A-1", 50, 10).bid("B-1", 51, 10).news();
+        rig.play("do: 'cancelByHand', contract: 'C1'");
+        rig.play("do: 'cancelByHand'");
+
+        assertThat(desk.news()).containsExactly("A-1 CANCELLED 0 REQUESTED");
+        assertThat(rig.recorded("cancelByHand", "id")).containsExactly("A-1");
+    }
+
+    @Test
+    void withAReportLagTheFeedShowsATradeFirstAndNoAnswerOvertakes() {
+        Screen screen = rig.watch(1);
+        rig.book("asks: [['0.50', 10]]");
+        rig.play("do: 'settings', set: {reportLagMs: 30}");
+        desk.take("A-1", 50, 4).query("A-1");
+        rig.run(25);
+
+        assertThat(screen.book()).isEqualTo("| 6@50");
+        assertThat(desk.news()).isEmpty();
+        rig.run(10);
+        assertThat(desk.news()).containsExactly("A-1 WORKING 0", "A-1 FILLED 4 4@50", "A-1 is FILLED 4");
+    }
 }

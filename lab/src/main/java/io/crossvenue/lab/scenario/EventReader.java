@@ -11,7 +11,8 @@ import java.util.List;
 final class EventReader {
     private static final String KINDS =
             "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, stop, pause, cut, isolate, "
-                    + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze, placement";
+                    + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze, phantom, "
+                    + "cancelByHand, placement";
 
     private final Scenario scenario;
     private final Outline outline;
@@ -58,7 +59,9 @@ final class EventReader {
                     "venueHalt",
                     "resend",
                     "feedGap",
-                    "feedFreeze" -> atVenues(atSec, item.path("venue").asText(), item, path);
+                    "feedFreeze",
+                    "phantom",
+                    "cancelByHand" -> atVenues(atSec, item.path("venue").asText(), item, path);
             default -> throw outline.complaint(path + ".do", path + ".do must be one of " + KINDS);
         };
     }

@@ -28,14 +28,17 @@ final class HoldingsCheck {
                 held.computeIfAbsent(new Holder(trader, contract), unused -> store.holding(trader, contract)));
         Map<Holder, Holding> first = firstSeen.computeIfAbsent(archive, unused -> held);
         Holding nothing = new Holding(0, archive.through);
-        Stream.concat(first.keySet().stream(), held.keySet().stream()).distinct().forEach(holder -> {
-            Holding here = store.holding(holder.trader, holder.contract);
-            Holding there = first.getOrDefault(holder, nothing);
-            if (!here.equals(there)) {
-                violations.add(
-                        "diverged",
-                        router + " has " + here + " for " + holder + " in " + archive + ", and another had " + there);
-            }
-        });
+        Stream.concat(first.keySet().stream(), held.keySet().stream())
+                .distinct()
+                .forEach(holder -> {
+                    Holding here = store.holding(holder.trader, holder.contract);
+                    Holding there = first.getOrDefault(holder, nothing);
+                    if (!here.equals(there)) {
+                        violations.add(
+                                "diverged",
+                                router + " has " + here + " for " + holder + " in " + archive + ", and another had "
+                                        + there);
+                    }
+                });
     }
 }

@@ -91,7 +91,7 @@ class RestoredBackupTest {
         routers = Routers.trading(3, Finality.DEADLINE);
         backUp();
         routers.trade("forgotten", 7);
-        routers.play(new VenueEvent.SetSettings(new SettingsChange(null, null, 1_500.0, null, null), null));
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(1_500), null));
 
         powerCut(true);
         routers.leader();
@@ -122,7 +122,7 @@ class RestoredBackupTest {
     @ValueSource(ints = {1, 3})
     void aClusterThatSaysItIsReadyTakesAnOrderAtOnceHoweverSlowlyItsVenueLists(int shards) {
         routers = Routers.sharded(3, shards);
-        routers.play(new VenueEvent.SetSettings(new SettingsChange(null, null, 1_500.0, null, null), null));
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofStatusLag(1_500), null));
         powerCut(false);
         routers.await(
                 () -> routers.ask(front -> CompletableFuture.completedFuture(front.ready() && !front.reopening())));

@@ -1,6 +1,5 @@
 package io.crossvenue.router.archive;
 
-import java.util.function.BiConsumer;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
@@ -10,6 +9,7 @@ import io.crossvenue.router.Codec;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

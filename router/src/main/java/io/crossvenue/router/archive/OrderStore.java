@@ -1,6 +1,5 @@
 package io.crossvenue.router.archive;
 
-import java.util.function.BiConsumer;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package io.crossvenue.router.archive;
 
-import java.util.function.BiConsumer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.crossvenue.core.order.OrderKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.function.BiConsumer;
 
 /**
  * The keys of the store's rows. Numbers are big-endian, and each name ends in a zero byte, which no name holds. The

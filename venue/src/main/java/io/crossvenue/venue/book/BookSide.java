@@ -35,6 +35,15 @@ public final class BookSide {
         return sizes[level];
     }
 
+    public long sizeAt(int price) {
+        for (int level = 0; level < depth; level++) {
+            if (prices[level] == price) {
+                return sizes[level];
+            }
+        }
+        return 0;
+    }
+
     /** Whether an incoming order with this limit meets the best level. */
     public boolean reachedBy(int limit) {
         return depth > 0 && !better(limit, prices[0]);

@@ -23,6 +23,14 @@ public final class Listings {
             return Books.inRange(price) && price % tick == 0;
         }
 
+        public void requireValid(int price) {
+            if (!validPrice(price)) {
+                throw new IllegalArgumentException("price "
+                        + BigDecimal.valueOf(price, 4).stripTrailingZeros() + " is not a multiple of the tick, "
+                        + BigDecimal.valueOf(tick, 4).stripTrailingZeros());
+            }
+        }
+
         public long chargeMicros(Fee usualFee, int price, long size, boolean asMaker) {
             return Objects.requireNonNullElse(fee, usualFee).chargeMicros(price, size, asMaker);
         }

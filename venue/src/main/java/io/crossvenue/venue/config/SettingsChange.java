@@ -10,10 +10,20 @@ public record SettingsChange(
         @Nullable Double feedLagMs,
         @Nullable Double statusLagMs,
         @Nullable Double messagesPerSec,
-        @Nullable Fee fee) {
+        @Nullable Fee fee,
+        @Nullable Double reportLagMs) {
     public SettingsChange {
         Checks.millis("feedLagMs", feedLagMs);
         Checks.millis("statusLagMs", statusLagMs);
+        Checks.millis("reportLagMs", reportLagMs);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
+    }
+
+    public static SettingsChange ofStatusLag(double millis) {
+        return new SettingsChange(null, null, millis, null, null, null);
+    }
+
+    public static SettingsChange ofReportLag(double millis) {
+        return new SettingsChange(null, null, null, null, null, millis);
     }
 }

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(name = "resend", value = VenueEvent.Resend.class),
     @JsonSubTypes.Type(name = "feedGap", value = VenueEvent.FeedGap.class),
     @JsonSubTypes.Type(name = "feedFreeze", value = VenueEvent.FeedFreeze.class),
+    @JsonSubTypes.Type(name = "phantom", value = VenueEvent.Phantom.class),
+    @JsonSubTypes.Type(name = "cancelByHand", value = VenueEvent.CancelByHand.class),
     @JsonSubTypes.Type(name = "start", value = VenueEvent.Start.class),
     @JsonSubTypes.Type(name = "undo", value = VenueEvent.Undo.class)
 })
@@ -121,6 +123,43 @@ public sealed interface VenueEvent {
             lasting(forSec);
         }
     }
+
+    /**
+     * Shows an order on the feed that is in no book, so that nobody can trade with it.
+     *
+     * @param price absent for a tick better than the best on its side, or for that best if the spread has no room
+     */
+    record Phantom(
+            String contract,
+            String side,
+
+            @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable
+            BigDecimal price,
+
+            long size,
+            @Nullable Double forSec)
+            implements Lasting {
+        public Phantom {
+            Checks.present("contract", contract);
+            Checks.require("buy".equals(side) || "sell".equals(side), "side must be buy or sell");
+            if (price != null) {
+                Checks.decimal("price", price, 4, 0.0001, 0.9999);
+            }
+            Checks.within("size", size, 1, 1e9);
+            lasting(forSec);
+        }
+
+        public boolean bid() {
+            return side.equals("buy");
+        }
+    }
+
+    /**
+     * Cancels the desk's oldest resting child, as one of its people might on the venue's own site.
+     *
+     * @param contract absent for any
+     */
+    record CancelByHand(@Nullable String contract) implements VenueEvent {}
 
     /** Says when fair prices begin to move, since the epoch, to a venue that was configured to wait for it. */
     record Start(long startMicros) implements VenueEvent {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param faults overrides the scenario's
  * @param listings by symbol, for those whose terms are not the venue's own
  * @param feedEveryMs the least time between two batches of changes on the feed
+ * @param reportLagMs how long reports are held before they leave, so that the feed can show a trade first
  * @param expiry what it makes of an order's own expiry
  * @param reduces whether an order can be made smaller and keep its place
  */
@@ -37,7 +38,8 @@ public record VenueSettings(
         Map<String, ListingSettings> listings,
         double feedEveryMs,
         Expiry expiry,
-        boolean reduces) {
+        boolean reduces,
+        double reportLagMs) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -52,6 +54,7 @@ public record VenueSettings(
         Checks.millis("feedLagMs", feedLagMs);
         Checks.within("feedEveryMs", feedEveryMs, 0, 100);
         Checks.millis("statusLagMs", statusLagMs);
+        Checks.millis("reportLagMs", reportLagMs);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
         Checks.within("queriesPerSec", queriesPerSec, 0, 1e9);
         Checks.within("clockOffsetMs", clockOffsetMs, -1e9, 1e9);
@@ -87,7 +90,8 @@ public record VenueSettings(
                 Map.of(),
                 0,
                 Expiry.NONE,
-                false);
+                false,
+                0);
     }
 
     /** These settings, with the keys that the change gives replaced. */
@@ -109,7 +113,8 @@ public record VenueSettings(
                 listings,
                 feedEveryMs,
                 expiry,
-                reduces);
+                reduces,
+                Objects.requireNonNullElse(change.reportLagMs(), reportLagMs));
     }
 
     /** When the venue's "not found" is final. */

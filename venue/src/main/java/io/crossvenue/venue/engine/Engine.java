@@ -208,6 +208,16 @@ public final class Engine {
         }
     }
 
+    /** Cancels the oldest such child as if the desk had asked, although no session did. A halted venue cancels nothing. */
+    public void cancelByHand(Predicate<VenueChild> which) {
+        if (!context.inForce().halted()) {
+            open.values().stream().filter(which).findFirst().ifPresent(child -> {
+                recorder.cancelByHand(child);
+                unasked.accept(child, withdraw(child, Reason.REQUESTED));
+            });
+        }
+    }
+
     @Nullable
     ChildHistory history(String id) {
         VenueChild child = open.get(id);

@@ -32,6 +32,7 @@ public final class Feed implements BookSide.Watcher {
 
     private final Context context;
     private final Books books;
+    private final Phantoms phantoms;
     private final Loop serverLoop;
     private final FeedServer server;
     private final DelayLine lag;
@@ -48,6 +49,7 @@ public final class Feed implements BookSide.Watcher {
     public Feed(Context context, IntPredicate listed) {
         this.context = context;
         books = new Books(context.config(), listed, this);
+        phantoms = new Phantoms(context, books, this);
         serverLoop = context.host().newLoop(context.config().name() + "-feed");
         server = new FeedServer(this, context.config().contracts());
         sealedNs = context.loop().nowNs();
@@ -57,6 +59,10 @@ public final class Feed implements BookSide.Watcher {
     /** The books that it watches. */
     public Books books() {
         return books;
+    }
+
+    public Phantoms phantoms() {
+        return phantoms;
     }
 
     public Network.Listener listen(Network network) {
@@ -83,7 +89,7 @@ public final class Feed implements BookSide.Watcher {
     public void level(int contract, boolean bid, int price, long size) {
         if (started) {
             updates++;
-            changes.addLevel(contract, bid, price, size);
+            changes.addLevel(contract, bid, price, size + phantoms.at(contract, bid, price));
             sealSoon();
         }
     }
@@ -142,9 +148,12 @@ public final class Feed implements BookSide.Watcher {
             for (boolean bid : new boolean[] {true, false}) {
                 BookSide side = books.side(want.contract, bid);
                 for (int level = 0; level < side.depth(); level++) {
-                    levels.addLevel(want.contract, bid, side.price(level), side.size(level));
+                    int price = side.price(level);
+                    levels.addLevel(
+                            want.contract, bid, price, side.size(level) + phantoms.at(want.contract, bid, price));
                 }
             }
+            phantoms.addEmptyLevels(want.contract, levels);
         }
         return new FeedBatch.Snapshot(
                 want.subscriber,

@@ -49,7 +49,7 @@ final class OrderLink implements FixConnection.Listener {
             session = joined;
             toEngine(
                     joined,
-                    () -> travel(outbound, () -> {
+                    () -> travel(outbound, 0, () -> {
                         Dialect.answerLogon(
                                 fix,
                                 context.config().name(),
@@ -86,8 +86,17 @@ final class OrderLink implements FixConnection.Listener {
         gateway.closed(this);
     }
 
-    void send(EngineReport report) {
-        travel(outbound, () -> {
+    /** On an ordered venue, answers wait behind a report that lags. */
+    void report(EngineReport report) {
+        send(report, Context.nanos(context.settings().reportLagMs()));
+    }
+
+    void answer(EngineReport page) {
+        send(page, 0);
+    }
+
+    private void send(EngineReport report, long lagNs) {
+        travel(outbound, lagNs, () -> {
             if (answered && fix.isOpen()) {
                 gateway.recorder.leaving(report.reply());
                 gateway.recorder.afterWriting(() -> {
@@ -107,14 +116,14 @@ final class OrderLink implements FixConnection.Listener {
 
     /** What has been read goes on to the engine even if the connection closes meanwhile. */
     private void toEngine(DeskSession from, Runnable task) {
-        travel(from.inbound, () -> gateway.unlessStalled(task));
+        travel(from.inbound, 0, () -> gateway.unlessStalled(task));
     }
 
-    private void travel(DelayLine delayLine, Runnable arrival) {
+    private void travel(DelayLine delayLine, long lagNs, Runnable arrival) {
         if (++onTheWay > ON_THE_WAY_MAX) {
             fix.close("over " + ON_THE_WAY_MAX + " messages are on the way");
         }
-        delayLine.after(context.latencyNs(), () -> {
+        delayLine.after(lagNs + context.latencyNs(), () -> {
             onTheWay--;
             arrival.run();
         });

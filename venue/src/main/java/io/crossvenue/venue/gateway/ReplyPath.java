@@ -39,7 +39,7 @@ public final class ReplyPath {
 
     /** An answer dies with the connection that asked. */
     void toQuery(OrderLink asker, List<EngineReport> pages) {
-        unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::send));
+        unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::answer));
     }
 
     private void unlessLost(Fault lost, Fault late, String id, Runnable delivery) {
@@ -63,7 +63,7 @@ public final class ReplyPath {
     private void send(@Nullable OrderLink asker, String session, EngineReport report) {
         OrderLink link = asker != null && asker.fix.isOpen() ? asker : sessions.current(session);
         if (link != null) {
-            link.send(report);
+            link.report(report);
         }
     }
 }

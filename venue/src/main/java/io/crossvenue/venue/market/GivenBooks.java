@@ -6,7 +6,6 @@ import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.feed.Trading;
-import java.math.BigDecimal;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -33,12 +32,8 @@ public final class GivenBooks {
                     context.config().contractName(contract) + " does not trade on this venue");
         }
         Listings.Terms terms = books.listings().of(contract);
-        Stream.concat(orders.bids().stream(), orders.asks().stream()).forEach(order -> {
-            if (!terms.validPrice(order.tenThousandths())) {
-                throw new IllegalArgumentException("price " + order.price() + " is not a multiple of the tick, "
-                        + BigDecimal.valueOf(terms.tick(), 4).stripTrailingZeros());
-            }
-        });
+        Stream.concat(orders.bids().stream(), orders.asks().stream())
+                .forEach(order -> terms.requireValid(order.tenThousandths()));
         makers.leave(contract);
         orders.bids().forEach(order -> add(contract, true, order));
         orders.asks().forEach(order -> add(contract, false, order));

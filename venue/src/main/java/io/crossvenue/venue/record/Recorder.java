@@ -72,7 +72,7 @@ public final class Recorder {
             Latency latency = settings.latencyMs();
             writeMicros("feedLagMicros", latency.median() + settings.feedLagMs() + settings.feedEveryMs());
             writeMicros("statusLagMicros", settings.statusLagMs());
-            writeMicros("roundTripMicros", 2 * latency.p99());
+            writeMicros("roundTripMicros", 2 * latency.p99() + settings.reportLagMs());
             Double limit = Stream.of(settings.messagesPerSec(), settings.queriesPerSec())
                     .filter(Objects::nonNull)
                     .min(Double::compare)
@@ -191,6 +191,10 @@ public final class Recorder {
                 json.writeBooleanField("lostToFill", true);
             }
         });
+    }
+
+    public void cancelByHand(VenueChild child) {
+        line("cancelByHand", child, () -> {});
     }
 
     public void query(String id, Reason reason) {

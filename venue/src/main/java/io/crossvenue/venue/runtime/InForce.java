@@ -52,6 +52,11 @@ public final class InForce {
         return events.stream().anyMatch(kind::isInstance);
     }
 
+    /** Oldest first. */
+    public <T extends VenueEvent> List<T> all(Class<T> kind) {
+        return events.stream().filter(kind::isInstance).map(kind::cast).toList();
+    }
+
     public void change(SettingsChange change) {
         baseSettings = baseSettings.with(change);
         recompute();
