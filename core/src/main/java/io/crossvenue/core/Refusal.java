@@ -4,11 +4,16 @@ package io.crossvenue.core;
 public class Refusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final Kind kind;
+    private final RefusalCode code;
 
-    public Refusal(Kind kind, String detail) {
+    public Refusal(RefusalCode code, String detail) {
         super(detail, null, false, false);
-        this.kind = kind;
+        this.code = code;
+    }
+
+    /** For a cause that a caller's program has no need to tell from others of its kind. */
+    public Refusal(Kind kind, String detail) {
+        this(RefusalCode.general(kind), detail);
     }
 
     /** Refuses as {@code INVALID} unless the condition holds. */
@@ -18,8 +23,12 @@ public class Refusal extends RuntimeException {
         }
     }
 
+    public RefusalCode code() {
+        return code;
+    }
+
     public Kind kind() {
-        return kind;
+        return code.kind();
     }
 
     public String detail() {

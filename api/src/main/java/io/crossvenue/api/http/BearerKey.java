@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.nio.charset.StandardCharsets;
@@ -46,14 +47,15 @@ final class BearerKey {
                 .filter(offer -> offer.startsWith(KEY_SUBPROTOCOL))
                 .map(offer -> decode(offer.substring(KEY_SUBPROTOCOL.length())))
                 .findFirst()
-                .orElseThrow(() -> new Problem(401, "the key is missing: send the header 'Authorization: Bearer KEY'"));
+                .orElseThrow(() -> new Problem(
+                        HttpCode.BAD_KEY, "the key is missing: send the header 'Authorization: Bearer KEY'"));
     }
 
     private static String decode(String encoded) {
         try {
             return new String(Base64.getUrlDecoder().decode(encoded), StandardCharsets.UTF_8);
         } catch (IllegalArgumentException e) {
-            throw new Problem(401, "the key in the bearer subprotocol is not base64url");
+            throw new Problem(HttpCode.BAD_KEY, "the key in the bearer subprotocol is not base64url");
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.platform.real.PendingConnections;
 import io.netty.channel.Channel;
@@ -131,10 +132,9 @@ public final class Capacity {
                 giveBack.run();
                 throw tooMany
                         ? new Refusal(
-                                Refusal.Kind.TOO_FAST,
+                                RefusalCode.TOO_MANY,
                                 "a trader may have at most " + eachMax + " " + what + " on one router")
-                        : new Refusal(
-                                Refusal.Kind.UNAVAILABLE, "this router is at its limit of " + allMax + " " + what);
+                        : new Refusal(RefusalCode.NO_CAPACITY, "this router is at its limit of " + allMax + " " + what);
             }
             return giveBack;
         }

@@ -1,11 +1,13 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +52,7 @@ final class ClusterCalls {
     private ShardReports checked(HttpCall call, ShardReports reports) {
         Front front = apiThread.front();
         if (!call.keyValidIn(front.desk())) {
-            throw new Problem(401, "the key has been revoked");
+            throw new Problem(HttpCode.BAD_KEY, "the key has been revoked");
         }
         return front.knowsKeys()
                 ? reports
@@ -117,7 +119,7 @@ final class ClusterCalls {
     private LocalRouter.FaultHooks hooks() {
         LocalRouter.FaultHooks hooks = local.faultHooks();
         if (hooks == null) {
-            throw new Problem(404, "this router's configuration does not turn fault hooks on");
+            throw new Problem(RefusalCode.NOT_FOUND, "this router's configuration does not turn fault hooks on");
         }
         return hooks;
     }

@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.json.ChangeSummary;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -31,7 +32,7 @@ final class DeskEditor {
     static <T> T known(String what, String name, Function<String, @Nullable T> lookUp) {
         T found = lookUp.apply(name);
         if (found == null) {
-            throw new Problem(404, "unknown " + what + " " + Words.quoted(name));
+            throw new Problem(RefusalCode.NOT_FOUND, "unknown " + what + " " + Words.quoted(name));
         }
         return found;
     }
@@ -67,7 +68,7 @@ final class DeskEditor {
         return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.version()), change)))
                 .exceptionally(failure -> {
                     throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
-                            ? new Problem(503, refusal.detail() + "; repeat this one")
+                            ? new Problem(RefusalCode.UNAVAILABLE, refusal.detail() + "; repeat this one")
                             : Problem.of(failure);
                 });
     }

@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Cursor;
@@ -112,7 +113,7 @@ final class FillExport {
     /** Completes when the page's rows are in the socket, or the socket has closed. */
     private CompletableFuture<Front.Page> write(Front.Page page) {
         if (!call.keyValidIn(apiThread.front().desk())) {
-            throw new Problem(401, "the key has been revoked");
+            throw new Problem(HttpCode.BAD_KEY, "the key has been revoked");
         }
         return call.offLoop(() -> rows(page)).thenCompose(rows -> {
             if (response.closed()) {

@@ -1,7 +1,9 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.HandshakeQueue;
 import io.netty.channel.Channel;
@@ -158,13 +160,14 @@ public final class HttpApi implements AutoCloseable {
         Throwable cause = request.decoderResult().cause();
         Problem problem = cause instanceof TooLongHttpLineException
                 ? new Problem(
-                        414, "the URL is longer than " + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH + " bytes")
+                        HttpCode.URL_TOO_LONG,
+                        "the URL is longer than " + HttpServerOptions.DEFAULT_MAX_INITIAL_LINE_LENGTH + " bytes")
                 : cause instanceof TooLongHttpHeaderException
                         ? new Problem(
-                                431,
+                                HttpCode.HEADERS_TOO_LARGE,
                                 "the headers are longer than " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE
                                         + " bytes or " + RequestFeed.HEADER_LINES_MAX + " lines")
-                        : new Problem(400, "the request is not valid HTTP");
+                        : new Problem(RefusalCode.INVALID, "the request is not valid HTTP");
         problem.answer().send(request.response());
         request.connection().close();
     }

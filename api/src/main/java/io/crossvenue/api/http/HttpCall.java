@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
@@ -98,7 +99,7 @@ final class HttpCall {
         try {
             return new Query(routed().queryParams(), List.of(known));
         } catch (HttpException e) {
-            throw new Problem(400, "the query has a % that is not an escape");
+            throw new Problem(RefusalCode.INVALID, "the query has a % that is not an escape");
         }
     }
 

@@ -6,6 +6,7 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.config.ContractEdit;
 import io.crossvenue.config.DeskCsv;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -114,7 +115,7 @@ final class ListingCalls {
         Guarantees guarantees = router.guarantees(venue);
         if (guarantees == null) {
             throw new Problem(
-                    400,
+                    RefusalCode.INVALID,
                     "router " + router.id() + " has no venue " + venue
                             + " in its configuration, so it cannot tell what its adapter guarantees; ask a router that has");
         }

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.front.Cursor;
@@ -114,7 +115,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     }
 
     void notUpgraded(Throwable failure) {
-        end(new Problem(400, "the WebSocket handshake failed").answer());
+        end(new Problem(RefusalCode.INVALID, "the WebSocket handshake failed").answer());
     }
 
     /** While a shard is down there may be no other message, and a client that moves on needs a cursor. */

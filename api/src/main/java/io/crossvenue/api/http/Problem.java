@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.router.front.PartlySaved;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.util.concurrent.CompletionException;
@@ -15,20 +16,48 @@ final class Problem extends RuntimeException {
     private static final Logger LOG = LoggerFactory.getLogger(Problem.class);
 
     private final int status;
+    private final Enum<?> code;
     private final @Nullable Refusal refusal;
 
-    Problem(int status, String detail) {
-        this(status, detail, null);
+    /** The failures that only HTTP has. Users' programs depend on these names, as on those of a {@link RefusalCode}. */
+    enum HttpCode {
+        BAD_KEY(401),
+        FORBIDDEN(403),
+        WRONG_METHOD(405),
+        BODY_TOO_LARGE(413),
+        URL_TOO_LONG(414),
+        WRONG_ROUTER(LocalRouter.MISDIRECTED),
+        HEADERS_TOO_LARGE(431),
+        INTERNAL(500);
+
+        private final int status;
+
+        HttpCode(int status) {
+            this.status = status;
+        }
     }
 
-    private Problem(int status, String detail, @Nullable Refusal refusal) {
+    Problem(HttpCode code, String detail) {
+        this(code.status, code, detail, null);
+    }
+
+    Problem(RefusalCode code, String detail) {
+        this(new Refusal(code, detail));
+    }
+
+    private Problem(Refusal refusal) {
+        this(status(refusal.kind()), refusal.code(), refusal.detail(), refusal);
+    }
+
+    private Problem(int status, Enum<?> code, String detail, @Nullable Refusal refusal) {
         super(detail, null, false, false);
         this.refusal = refusal;
         this.status = status;
+        this.code = code;
     }
 
     static Problem clientGone() {
-        return new Problem(503, "the client has gone");
+        return new Problem(RefusalCode.UNAVAILABLE, "the client has gone");
     }
 
     static Problem of(Throwable failure) {
@@ -37,10 +66,11 @@ final class Problem extends RuntimeException {
         } else if (failure instanceof Problem problem) {
             return problem;
         } else if (failure instanceof Refusal refusal) {
-            return new Problem(status(refusal.kind()), refusal.detail(), refusal);
+            return new Problem(refusal);
         }
         LOG.error("A request failed", failure);
-        return new Problem(500, "the router failed on this request, and has logged why; the outcome is unknown");
+        return new Problem(
+                HttpCode.INTERNAL, "the router failed on this request, and has logged why; the outcome is unknown");
     }
 
     private static int status(Refusal.Kind kind) {
@@ -64,6 +94,7 @@ final class Problem extends RuntimeException {
         out.text("type", "about:blank")
                 .text("title", HttpResponseStatus.valueOf(status).reasonPhrase())
                 .number("status", status)
+                .word("code", code)
                 .text("detail", getMessage());
         if (refusal != null
                 && (refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.MAY_BE_LOST)) {

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.router.venues.PullReport;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -22,7 +23,7 @@ final class PullCalls {
     CompletableFuture<HttpAnswer> start(HttpCall call) {
         if (apiThread.front().ready()) {
             throw new Problem(
-                    409,
+                    RefusalCode.CONFLICT,
                     "every shard has a leader in reach, and a pull would only displace their logons; use: crossvenue admin kill desk");
         }
         LOG.warn(
@@ -37,7 +38,8 @@ final class PullCalls {
                 .thenApplyAsync(
                         report -> {
                             if (report.sessions().isEmpty()) {
-                                throw new Problem(404, "no pull has been made on this router since it started");
+                                throw new Problem(
+                                        RefusalCode.NOT_FOUND, "no pull has been made on this router since it started");
                             }
                             return HttpAnswer.ok(report, PullCalls::write);
                         },

@@ -1,9 +1,11 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
@@ -120,7 +122,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     .whenComplete((desk, failure) -> fail(
                             failure == null && apiThread.front().ready() && desk.traderWithKeyHash(keyHash) == null
                                     ? wrongKey()
-                                    : new Problem(503, KEY_NOT_HEARD_OF)));
+                                    : new Problem(RefusalCode.UNAVAILABLE, KEY_NOT_HEARD_OF)));
         }
 
         /** A call that is never turned away is served while its connection is still pending. Any other is refused, and its connection closed. */
@@ -151,18 +153,18 @@ final class RequestGate implements Handler<RoutingContext> {
                 return rescuer();
             } else if (desk.revision() == 0) {
                 throw new Problem(
-                        503,
+                        RefusalCode.NO_LEADER,
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
             } else if (trader == null
                     && !desk.revoked(keyHash)
                     && !apiThread.front().ready()) {
-                throw new Problem(503, KEY_NOT_HEARD_OF);
+                throw new Problem(RefusalCode.UNAVAILABLE, KEY_NOT_HEARD_OF);
             } else if (trader == null && issuesWithRescueKey()) {
                 return rescuer();
             } else if (trader == null) {
                 throw wrongKey();
             } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {
-                throw new Problem(403, "this call needs an operator's key");
+                throw new Problem(HttpCode.FORBIDDEN, "this call needs an operator's key");
             }
             return trader;
         }
@@ -178,11 +180,12 @@ final class RequestGate implements Handler<RoutingContext> {
 
         private Problem wrongKey() {
             boolean rescuable = operation.access() == Operation.Access.KEY_ISSUER;
-            return new Problem(401, WRONG_KEY + (rescuable ? "; if no operator has a key, " + USE_RESCUE_KEY : ""));
+            return new Problem(
+                    HttpCode.BAD_KEY, WRONG_KEY + (rescuable ? "; if no operator has a key, " + USE_RESCUE_KEY : ""));
         }
 
         private Problem unconfirmed() {
-            return new Problem(401, "no leader has confirmed this key, so " + USE_RESCUE_KEY);
+            return new Problem(HttpCode.BAD_KEY, "no leader has confirmed this key, so " + USE_RESCUE_KEY);
         }
 
         private Trader rescuer() {
@@ -198,9 +201,13 @@ final class RequestGate implements Handler<RoutingContext> {
                 return;
             }
             if (body.length() + chunk.length() > operation.bodyBytesMax()) {
-                fail(new Problem(413, "the body is too large: the limit is " + operation.bodyBytesMax() + " bytes"));
+                fail(new Problem(
+                        HttpCode.BODY_TOO_LARGE,
+                        "the body is too large: the limit is " + operation.bodyBytesMax() + " bytes"));
             } else if (body.length() + chunk.length() > UNCHARGED_BODY_BYTES && !watch.holdBody(expectedBytes())) {
-                fail(new Problem(503, "this router holds all the large requests that it may; send fewer at once"));
+                fail(new Problem(
+                        RefusalCode.NO_CAPACITY,
+                        "this router holds all the large requests that it may; send fewer at once"));
             } else {
                 if (body.length() / MIB != (body.length() + chunk.length()) / MIB) {
                     watch.reading();
@@ -284,7 +291,9 @@ final class RequestGate implements Handler<RoutingContext> {
         private void requireNoQuery() {
             String query = request.query();
             if (query != null && !query.isEmpty()) {
-                throw new Problem(400, "this call takes no parameters in its URL, but has " + Words.quoted(query));
+                throw new Problem(
+                        RefusalCode.INVALID,
+                        "this call takes no parameters in its URL, but has " + Words.quoted(query));
             }
         }
 

@@ -9,7 +9,9 @@ import static io.vertx.core.http.HttpMethod.PUT;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Operation.Access;
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.RefusalCode;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
@@ -58,9 +60,15 @@ final class Routes {
         desk();
         cluster();
         open(files);
-        refuse(400, "the request's path, query or Host header is malformed");
-        refuse(404, "there is nothing at this path; /v1/openapi.json lists the calls");
-        refuse(405, "this path does not take this method; /v1/openapi.json lists the calls");
+        refuse(400, new Problem(RefusalCode.INVALID, "the request's path, query or Host header is malformed"));
+        refuse(
+                404,
+                new Problem(RefusalCode.NOT_FOUND, "there is nothing at this path; /v1/openapi.json lists the calls"));
+        refuse(
+                405,
+                new Problem(
+                        HttpCode.WRONG_METHOD,
+                        "this path does not take this method; /v1/openapi.json lists the calls"));
         return request -> {
             if (origins.answersPreflight(request)) {
                 return;
@@ -70,7 +78,7 @@ final class Routes {
                 submits.pass(request, null);
             } else if (isForAnotherRouter(request)) {
                 new Problem(
-                                LocalRouter.MISDIRECTED,
+                                HttpCode.WRONG_ROUTER,
                                 "the call is for another router, and reached router " + local.id()
                                         + "; give that one's own address")
                         .answer()
@@ -78,7 +86,7 @@ final class Routes {
             } else if (HOLLOW_PATH
                     .matcher(Objects.requireNonNullElse(request.path(), ""))
                     .matches()) {
-                new Problem(404, "a part of the path is empty or only dots")
+                new Problem(RefusalCode.NOT_FOUND, "a part of the path is empty or only dots")
                         .answer()
                         .send(request.response());
             } else {
@@ -240,8 +248,7 @@ final class Routes {
         return gate;
     }
 
-    private void refuse(int status, String detail) {
-        router.errorHandler(
-                status, context -> new Problem(status, detail).answer().send(context.response()));
+    private void refuse(int status, Problem problem) {
+        router.errorHandler(status, context -> problem.answer().send(context.response()));
     }
 }

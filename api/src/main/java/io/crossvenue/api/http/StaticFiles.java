@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.RefusalCode;
 import io.vertx.core.buffer.Buffer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -42,7 +43,7 @@ final class StaticFiles {
         String type = TYPES.get(resource.substring(resource.lastIndexOf('.') + 1));
         try (InputStream in = StaticFiles.class.getResourceAsStream(resource)) {
             if (in == null || type == null) {
-                throw new Problem(404, "the console has no such file");
+                throw new Problem(RefusalCode.NOT_FOUND, "the console has no such file");
             }
             return new HttpAnswer(200, type, Buffer.buffer(in.readAllBytes()));
         }

@@ -4,6 +4,7 @@ import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.HealthJson;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.NextStep;
@@ -67,7 +68,7 @@ final class StatusCalls {
 
     private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {
         String why = allServe && apiThread.front().ready() ? whyNotReady(replicas) : "a shard has no leader in reach";
-        return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(503, why).answer();
+        return why.isEmpty() ? HttpAnswer.text("ready\n") : new Problem(RefusalCode.UNAVAILABLE, why).answer();
     }
 
     /**

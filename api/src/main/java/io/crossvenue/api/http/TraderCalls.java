@@ -1,10 +1,12 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.config.DeskCsv;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
@@ -86,7 +88,8 @@ final class TraderCalls {
                             && failure.getCause() instanceof Refusal refusal
                             && refusal.kind() == Refusal.Kind.OUTCOME_UNKNOWN) {
                         throw new Problem(
-                                504, refusal.detail() + "; key " + keyId + " may have been saved, so revoke it");
+                                RefusalCode.OUTCOME_UNKNOWN,
+                                refusal.detail() + "; key " + keyId + " may have been saved, so revoke it");
                     }
                     throw Problem.of(failure);
                 });
@@ -100,7 +103,7 @@ final class TraderCalls {
                 .toList();
         if (!operators.contains(name)) {
             throw new Problem(
-                    403,
+                    HttpCode.FORBIDDEN,
                     LocalRouter.RESCUE_KEY_FILE + " can issue a key only to an operator: "
                             + String.join(", ", operators));
         }
@@ -116,7 +119,7 @@ final class TraderCalls {
         String hash = Stream.concat(trader.keyHashes().stream(), editor.desk().revokedKeys())
                 .filter(candidate -> DeskJson.keyId(candidate).equals(call.path("keyId")))
                 .findFirst()
-                .orElseThrow(() -> new Problem(404, trader.name() + " has no key with this keyId"));
+                .orElseThrow(() -> new Problem(RefusalCode.NOT_FOUND, trader.name() + " has no key with this keyId"));
         return change(call, new DeskChange.RevokeKey(trader.name(), hash));
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -123,7 +124,8 @@ final class Upload<T> {
                 Stream.concat(Stream.of(put.apply(step.rows())), with.stream()).toList();
         return step(desk, step.rows()).equals(step)
                 ? editor.amend(call, desk, new DeskChange.Together(parts))
-                : CompletableFuture.failedFuture(new Problem(503, "another change to one of its rows came first"));
+                : CompletableFuture.failedFuture(
+                        new Problem(RefusalCode.UNAVAILABLE, "another change to one of its rows came first"));
     }
 
     private CompletableFuture<HttpAnswer> carryOut(Plan<T> plan, Function<List<T>, CompletableFuture<?>> check) {
@@ -154,7 +156,9 @@ final class Upload<T> {
             Problem problem = Problem.of(failure);
             throw desk.revision() == before.revision()
                     ? problem
-                    : new Problem(504, "part of the file is saved, so send it again: " + problem.getMessage());
+                    : new Problem(
+                            RefusalCode.PARTLY_SAVED,
+                            "part of the file is saved, so send it again: " + problem.getMessage());
         }));
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.money.Dollars;
@@ -64,19 +64,28 @@ final class Interventions {
         Amendment amendment = amend.amendment();
         Terms latest = draft.amending == null ? order.terms() : draft.amending;
         Terms wanted = amendment.applyTo(latest);
-        conflictIf(ledger.orders().byKey(order.keyOf(amendment)) != null, "amendId is already in use");
+        conflictIf(
+                ledger.orders().byKey(order.keyOf(amendment)) != null,
+                RefusalCode.ID_IN_USE,
+                "amendId is already in use");
         conflictIf(
                 order.trimmed().hasSpent(amendment.id()),
+                RefusalCode.ID_IN_USE,
                 "amendId is that of an old amendment, which later ones have replaced");
         conflictIf(
                 order.trimmed().idHashes().size() >= Trimming.ID_HASHES_MAX,
+                RefusalCode.TOO_MANY_AMENDMENTS,
                 "the order has had " + Trimming.ID_HASHES_MAX
                         + " amendments whose ids do not count upwards, and can remember no more; cancel it and send a new one");
-        conflictIf(order.terms().immediate(), "an ioc order cannot be amended");
+        conflictIf(order.terms().immediate(), RefusalCode.NOT_AMENDABLE, "an ioc order cannot be amended");
         conflictIf(
                 order.isFinal() || order.stop() != null || ledger.kills().by(order) != null,
+                RefusalCode.ORDER_ENDED,
                 "the order has ended or is being cancelled");
-        conflictIf(wanted.size() < order.filled(), "size is below the " + order.filled() + " already filled");
+        conflictIf(
+                wanted.size() < order.filled(),
+                RefusalCode.BELOW_FILLED,
+                "size is below the " + order.filled() + " already filled");
         boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
         if (!order.timeline().kept()
                 && order.amendmentCount() >= WAITING_MAX
@@ -86,10 +95,12 @@ final class Interventions {
         }
         conflictIf(
                 order.amendmentCount() - draft.timeline.replaced() >= WAITING_MAX + (retreats ? RETREATS_MAX : 0),
+                RefusalCode.TOO_MANY_AMENDMENTS,
                 WAITING_MAX + " amendments have yet to take effect, and only " + RETREATS_MAX
                         + " more may follow, to a smaller size or a more timid limit; wait, or cancel it and send a new one");
         conflictIf(
                 Math.max(order.amendmentCount(), order.childCount()) >= EVER_MAX,
+                RefusalCode.TOO_MANY_AMENDMENTS,
                 "the order has had " + EVER_MAX + " amendments or children; cancel it and send a new one");
         if (RiskCheck.mayAddRisk(order, wanted)) {
             RiskCheck.order(ledger, order.key(), wanted, amend.checked().holding(), order.number());
@@ -198,8 +209,12 @@ final class Interventions {
     }
 
     private static void conflictIf(boolean clash, String detail) {
+        conflictIf(clash, RefusalCode.CONFLICT, detail);
+    }
+
+    private static void conflictIf(boolean clash, RefusalCode code, String detail) {
         if (clash) {
-            throw new Refusal(Kind.CONFLICT, detail);
+            throw new Refusal(code, detail);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Finality;
@@ -27,26 +28,26 @@ public final class RiskCheck {
     public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
         Desk desk = ledger.desk();
         if (desk.contract(key.contract()) == null) {
-            throw new Refusal(Kind.INVALID, "unknown contract '" + key.contract() + "'");
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + key.contract() + "'");
         }
         if (!ledger.history().loss().isEmpty()) {
             throw new Refusal(
-                    Kind.NOT_ALLOWED,
+                    RefusalCode.KILL_SWITCH,
                     "trading has stopped because the cluster lost history; an operator must turn off the desk's kill switch");
         }
         Kill kill = desk.killOf(key);
         if (kill != null) {
-            throw new Refusal(Kind.NOT_ALLOWED, "the kill switch is on for " + kill.describe());
+            throw new Refusal(RefusalCode.KILL_SWITCH, "the kill switch is on for " + kill.describe());
         }
         Limits limits = desk.limitsOf(key.trader());
         if (limits.orderSize() != 0 && terms.size() > limits.orderSize()) {
-            throw new Refusal(Kind.NOT_ALLOWED, "size is over the limit of " + limits.orderSize());
+            throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + limits.orderSize());
         }
         int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
         long value = atStake * Dollars.MICROS_PER_PRICE_UNIT * terms.size();
         if (limits.orderValueMicros() != 0 && value > limits.orderValueMicros()) {
             throw new Refusal(
-                    Kind.NOT_ALLOWED,
+                    RefusalCode.VALUE_LIMIT,
                     "order value " + Dollars.moneyText(value) + " is over the limit of "
                             + Dollars.moneyText(limits.orderValueMicros()));
         }
@@ -54,7 +55,7 @@ public final class RiskCheck {
             long position = worstPosition(ledger, key, terms, stored, replaced);
             if (position > limits.position()) {
                 throw new Refusal(
-                        Kind.NOT_ALLOWED,
+                        RefusalCode.POSITION_LIMIT,
                         "position in " + key.contract() + " could reach " + position + ", over the limit of "
                                 + limits.position());
             }

@@ -59,7 +59,7 @@ public final class Caller {
     }
 
     public void refuse(Refusal refusal) {
-        tell(new Notice.Refused(envelope.id(), refusal.kind(), refusal.detail()));
+        tell(new Notice.Refused(envelope.id(), refusal.code(), refusal.detail()));
     }
 
     public void flush() {

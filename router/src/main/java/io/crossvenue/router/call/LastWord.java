@@ -3,6 +3,7 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -138,7 +139,7 @@ public record LastWord(Timing timing, long nowMicros) {
             throw new Refusal(Kind.OVERTAKEN, "the request was held up, and a later " + what + " has overtaken it");
         } else if (saved != Saved.EARLIER) {
             throw new Refusal(
-                    Kind.UNAVAILABLE,
+                    RefusalCode.HELD_UP,
                     "the request was held up, and another " + what
                             + " may have overtaken it; send it again only if it is still wanted");
         }

@@ -1,6 +1,7 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
@@ -46,7 +47,15 @@ public sealed interface Notice {
     record NotLeading(long id) implements Notice {}
 
     /** The call saved nothing. */
-    record Refused(long id, Refusal.Kind kind, String detail) implements Notice {}
+    record Refused(long id, RefusalCode code, String detail) implements Notice {
+        public Refused(long id, Refusal.Kind kind, String detail) {
+            this(id, new Refusal(kind, detail).code(), detail);
+        }
+
+        public Refusal refusal() {
+            return new Refusal(code, detail);
+        }
+    }
 
     /** An order, and whether the call changed it. */
     record One(long id, Order order, boolean changed) implements Notice {}

@@ -1,10 +1,9 @@
 package io.crossvenue.router.call;
 
-import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.EncodingException;
-import io.crossvenue.core.format.EnumCodes;
 import io.crossvenue.core.format.OrderFormat;
 
 /** The binary form of the notices that are frequent or carry orders. */
@@ -17,10 +16,6 @@ final class NoticeFormat {
     private static final int DESK_AT = 6;
     private static final int SHED = 7;
     private static final int REFUSED = 8;
-
-    private static final EnumCodes<Refusal.Kind> KIND = new EnumCodes<>(
-            Refusal.Kind.class,
-            "INVALID NOT_FOUND CONFLICT NOT_ALLOWED TOO_FAST UNAVAILABLE OUTCOME_UNKNOWN NEVER_ENTERED FORGOTTEN FLOODED OVERTAKEN MAY_BE_LOST");
 
     private NoticeFormat() {}
 
@@ -46,7 +41,7 @@ final class NoticeFormat {
         } else if (notice instanceof Notice.Shed) {
             out.code(SHED);
         } else if (notice instanceof Notice.Refused refused) {
-            out.code(REFUSED).code(KIND.of(refused.kind())).text(refused.detail());
+            out.code(REFUSED).text(refused.code().name()).text(refused.detail());
         } else {
             return false;
         }
@@ -63,7 +58,7 @@ final class NoticeFormat {
             case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
             case SHED -> new Notice.Shed(id);
-            case REFUSED -> new Notice.Refused(id, KIND.read(in), in.text());
+            case REFUSED -> new Notice.Refused(id, RefusalCode.valueOf(in.text()), in.text());
             default -> throw new EncodingException("a notice is unknown");
         };
     }

@@ -2,6 +2,7 @@ package io.crossvenue.router.call;
 
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 
 /**
  * What a leader needs to tell whether a change is still its caller's last word. Times are by the cluster's clock.
@@ -79,7 +80,7 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
     public void requireInTime(long nowMicros) {
         if (lapsesMicros != 0 && nowMicros > lapsesMicros) {
             throw new Refusal(
-                    Refusal.Kind.UNAVAILABLE,
+                    RefusalCode.HELD_UP,
                     "the request was held up, and may be " + (nowMicros - date.earliestMicros()) / 1_000
                             + " ms old; send it again if it is still wanted");
         }

@@ -2,6 +2,7 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -110,7 +111,7 @@ final class LeaderCalls {
     private @Nullable Refusal noRoom(Call call, long nowNs) {
         if (pending.size() >= room(call)) {
             host.count(RouterEvent.OVERLOADED);
-            return new Refusal(Kind.UNAVAILABLE, "this router has too many calls waiting for shard " + shard);
+            return new Refusal(RefusalCode.NO_CAPACITY, "this router has too many calls waiting for shard " + shard);
         } else if (givenUp()) {
             return noLeader();
         } else if (call instanceof Call.Submit submit
@@ -162,7 +163,7 @@ final class LeaderCalls {
         } else if (notice instanceof Notice.Refused refused) {
             remove(call);
             call.unanswered--;
-            fail(call, new Refusal(refused.kind(), refused.detail()));
+            fail(call, refused.refusal());
         } else if (notice instanceof Notice.Shed) {
             remove(call);
             call.unanswered--;
@@ -235,7 +236,8 @@ final class LeaderCalls {
                 call,
                 links.leader() == null
                         ? noLeader()
-                        : new Refusal(Kind.UNAVAILABLE, "the leader of shard " + shard + " did not answer in time")));
+                        : new Refusal(
+                                RefusalCode.NO_LEADER, "the leader of shard " + shard + " did not answer in time")));
         checkSoon();
     }
 
@@ -244,6 +246,6 @@ final class LeaderCalls {
     }
 
     private Refusal noLeader() {
-        return new Refusal(Kind.UNAVAILABLE, "shard " + shard + " has no leader in reach of this router");
+        return new Refusal(RefusalCode.NO_LEADER, "shard " + shard + " has no leader in reach of this router");
     }
 }

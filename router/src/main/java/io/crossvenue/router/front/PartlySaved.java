@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import java.util.List;
 import java.util.stream.Collectors;
 
@@ -13,7 +14,7 @@ public final class PartlySaved extends Refusal {
 
     PartlySaved(List<Integer> with, List<Integer> without, String why) {
         super(
-                Kind.OUTCOME_UNKNOWN,
+                RefusalCode.PARTLY_SAVED,
                 "the change is saved, and in force on " + named(with) + ", but not yet on " + named(without) + ": "
                         + why);
         this.with = with;

@@ -2,6 +2,7 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
@@ -151,7 +152,7 @@ final class ShardReads implements OrderStream.Source {
         }
         if (timed.size() >= LeaderCalls.PENDING_MAX) {
             return CompletableFuture.failedFuture(
-                    new Refusal(Kind.UNAVAILABLE, "this router has too many reads waiting for shard " + shard));
+                    new Refusal(RefusalCode.NO_CAPACITY, "this router has too many reads waiting for shard " + shard));
         }
         Query<T> read = new Query<>(by, query, version, result);
         timed.add(read);
@@ -187,7 +188,7 @@ final class ShardReads implements OrderStream.Source {
         leaveWindow(read);
         if (notice instanceof Notice.Refused refused) {
             end(read);
-            read.refused(new Refusal(refused.kind(), refused.detail()));
+            read.refused(refused.refusal());
         } else {
             read.answered(notice);
         }
@@ -329,7 +330,7 @@ final class ShardReads implements OrderStream.Source {
                 .toList();
         late.forEach(read -> read.window.waiting.remove(read)); // Or one would take the place of the next.
         late.forEach(read ->
-                giveUp(read, new Refusal(Kind.UNAVAILABLE, "no replica of shard " + shard + " answered in time")));
+                giveUp(read, new Refusal(RefusalCode.NO_LEADER, "no replica of shard " + shard + " answered in time")));
         checkSoon();
     }
 }

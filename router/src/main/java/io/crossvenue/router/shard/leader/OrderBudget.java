@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
@@ -56,7 +57,7 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
     private void require(OrderTable orders, long most, String what) {
         if (orders.bytes() >= most) {
             throw new Refusal(
-                    Refusal.Kind.UNAVAILABLE,
+                    RefusalCode.NO_CAPACITY,
                     "this shard's orders have taken the " + (most >> 20) + " MB of memory that they may; cancel some "
                             + what + (bytesMax < SHARD_BYTES_MAX ? ", or give the routers a larger heap" : ""));
         }

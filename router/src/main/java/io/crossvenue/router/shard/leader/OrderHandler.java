@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.HandSettlement;
@@ -84,7 +85,7 @@ public final class OrderHandler {
             }
             if (earlier == null && term.overloaded()) {
                 host.count(RouterEvent.OVERLOADED);
-                caller.refuse(new Refusal(Kind.UNAVAILABLE, LOG_BEHIND));
+                caller.refuse(new Refusal(RefusalCode.NO_CAPACITY, LOG_BEHIND));
             } else if (earlier == null) {
                 answer(
                         caller,
@@ -100,7 +101,8 @@ public final class OrderHandler {
                 answer(caller, earlier, false);
             } else {
                 throw new Refusal(
-                        Kind.CONFLICT, "clientOrderId is already used by order " + earlier.id() + ", with other terms");
+                        RefusalCode.ID_IN_USE,
+                        "clientOrderId is already used by order " + earlier.id() + ", with other terms");
             }
         });
     }
@@ -182,8 +184,9 @@ public final class OrderHandler {
                     }
                     Order order = ahead().orders().byNumber(found.number());
                     if (earlier != null || order == null) {
-                        throw new Refusal(
-                                Kind.CONFLICT, earlier != null ? "amendId is already in use" : "the order has ended");
+                        throw earlier != null
+                                ? new Refusal(RefusalCode.ID_IN_USE, "amendId is already in use")
+                                : new Refusal(RefusalCode.ORDER_ENDED, "the order has ended");
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
@@ -215,7 +218,7 @@ public final class OrderHandler {
     private void requireLogKeepsUp() {
         if (term.overloaded()) {
             host.count(RouterEvent.OVERLOADED);
-            throw new Refusal(Kind.UNAVAILABLE, LOG_BEHIND);
+            throw new Refusal(RefusalCode.NO_CAPACITY, LOG_BEHIND);
         }
     }
 
@@ -254,7 +257,7 @@ public final class OrderHandler {
 
     private static void requireOpen(Order order) {
         if (order.isFinal()) {
-            throw new Refusal(Kind.CONFLICT, "order " + order.id() + " has ended");
+            throw new Refusal(RefusalCode.ORDER_ENDED, "order " + order.id() + " has ended");
         }
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
 import io.crossvenue.platform.Host;
@@ -76,7 +77,7 @@ public final class ArchiveReader {
             if (tries > 1) {
                 after.accept(RETRY_NS, () -> read(read, wanted, then, failed, tries - 1));
             } else {
-                failed.accept(new Refusal(Refusal.Kind.UNAVAILABLE, "the archive of finished orders is behind"));
+                failed.accept(new Refusal(RefusalCode.NO_CAPACITY, "the archive of finished orders is behind"));
             }
         };
         Consumer<T> done = found -> {
