@@ -32,7 +32,7 @@ public sealed interface OrderEdit extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             OrderDraft draft = ledger.draft(order, atMicros);
-            return Trimming.spend(draft, amendId) && ledger.save(draft);
+            return Trimming.spend(draft, amendId, ledger.rules()) && ledger.save(draft);
         }
     }
 

@@ -4,7 +4,6 @@ import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.IdRange;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Note;
@@ -59,13 +58,15 @@ public final class Trimming {
     }
 
     /** Returns whether the id could still have been used. An order that keeps all the ids that it may takes none. */
-    static boolean spend(OrderDraft draft, String amendId) {
+    static boolean spend(OrderDraft draft, String amendId, LedgerRules rules) {
         if (draft.old.isFinal()
                 || draft.trimmed.hasSpent(amendId)
                 || draft.trimmed.idHashes().size() >= ID_HASHES_MAX) {
             return false;
         }
-        draft.trimmed = draft.trimmed.plusRefused(amendId);
+        draft.trimmed = rules.atLeast(LedgerRules.FROM_0_5)
+                ? draft.trimmed.plusSpent(List.of(amendId))
+                : SpentIdsReplay.plusRefused(draft.trimmed, amendId);
         return true;
     }
 
@@ -117,21 +118,15 @@ public final class Trimming {
         if (dropped <= 0) {
             return;
         }
-        List<Amendment> old = draft.amendments.subList(0, dropped);
-        draft.trimmed = rules.atLeast(LedgerRules.FROM_0_4) ? before.plusAmendments(old) : forgetting(before, old);
+        List<String> ids =
+                draft.amendments.subList(0, dropped).stream().map(Amendment::id).toList();
+        Trimmed fewer = before.plusDropped(dropped);
+        draft.trimmed = rules.atLeast(LedgerRules.FROM_0_5)
+                ? fewer.plusSpent(ids)
+                : SpentIdsReplay.plusDropped(fewer, ids, rules);
         draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
         draft.timeline =
                 new Timeline(draft.timeline.firstVersion(), stepsLeft(order, steps, first), draft.timeline.cancelId());
-    }
-
-    /** As releases up to 0.3.0 trimmed, which their logs need in order to replay to the same state. */
-    private static Trimmed forgetting(Trimmed before, List<Amendment> dropped) {
-        List<IdRange> ids = before.ids();
-        for (Amendment amendment : dropped) {
-            ids = IdRange.plus(ids, amendment.id());
-        }
-        return new Trimmed(
-                before.children(), before.amendments() + dropped.size(), before.listings(), ids, before.idHashes());
     }
 
     /** An older step stays if a trade came under its terms, or the trade would be told under terms that it breaks. */

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 public record Trimmed(int children, int amendments, List<Listing> listings, List<IdRange> ids, List<Long> idHashes) {
     public static final Trimmed NONE = new Trimmed(0, 0, List.of(), List.of(), List.of());
 
-    private static final int HASHES_BEFORE_RANGES = 1_000;
+    /** Up to here an order knows exactly which ids it has spent. Past it, ids that rise with gaps must stop costing memory. */
+    public static final int EXACT_HASHES_MAX = 10_000;
 
     public Trimmed {
         idHashes = IdHashes.of(Objects.requireNonNullElse(idHashes, List.of()));
@@ -27,44 +28,44 @@ public record Trimmed(int children, int amendments, List<Listing> listings, List
         return new Trimmed(count, amendments, listings, ids, idHashes);
     }
 
-    /** Whether an amendment with this id may have been dropped or refused for good. */
+    /** Whether an amendment with this id was dropped or refused for good. */
     public boolean hasSpent(String id) {
-        return IdHashes.of(idHashes).has(id) || ids.stream().anyMatch(range -> range.covers(id));
+        return IdHashes.of(idHashes).has(id) || covered(ids, id);
     }
 
-    /** With these amendments dropped too. */
-    public Trimmed plusAmendments(List<Amendment> dropped) {
-        return new Trimmed(children, amendments + dropped.size(), listings, ids, idHashes)
-                .plusIds(dropped.stream().map(Amendment::id).toList());
-    }
-
-    /** A range also covers ids that never came, so refused ones get none until there are many. */
-    public Trimmed plusRefused(String id) {
-        return idHashes.size() < HASHES_BEFORE_RANGES ? plusSpent(List.of(id)) : plusIds(List.of(id));
+    /** With this many more amendments dropped. Their ids must be spent as well. */
+    public Trimmed plusDropped(int count) {
+        return new Trimmed(children, amendments + count, listings, ids, idHashes);
     }
 
     /** Each id is kept, in a range if it comes from a counter, and else as its hash. */
-    private Trimmed plusIds(List<String> more) {
+    public Trimmed plusSpent(List<String> more) {
+        boolean spanGaps = idHashes.size() >= EXACT_HASHES_MAX;
         List<IdRange> ranges = ids;
         List<String> uncovered = new ArrayList<>();
         for (String id : more) {
-            ranges = IdRange.keepingCounters(ranges, id);
-            if (ranges.stream().noneMatch(range -> range.covers(id))) {
+            if (!covered(ranges, id)) {
+                ranges = IdCounters.plus(ranges, id, spanGaps);
+            }
+            if (!covered(ranges, id)) {
                 uncovered.add(id);
             }
         }
-        return new Trimmed(children, amendments, listings, ranges, idHashes).plusSpent(uncovered);
+        return with(ranges, uncovered);
     }
 
-    public Trimmed plusSpent(List<String> spent) {
-        return spent.isEmpty()
-                ? this
-                : new Trimmed(
-                        children,
-                        amendments,
-                        listings,
-                        ids,
-                        IdHashes.of(idHashes).plus(spent));
+    private static boolean covered(List<IdRange> ranges, String id) {
+        return ranges.stream().anyMatch(range -> range.covers(id));
+    }
+
+    /** With these ranges in place of its own, and with the hashes of these ids too. */
+    public Trimmed with(List<IdRange> ranges, List<String> hashed) {
+        return new Trimmed(
+                children,
+                amendments,
+                listings,
+                ranges,
+                hashed.isEmpty() ? idHashes : IdHashes.of(idHashes).plus(hashed));
     }
 
     public @Nullable Listing listingOn(String venue) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.IdRange;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Trimmed;
@@ -18,14 +19,37 @@ class SpentIdsTest {
 
     @Test
     void idsThatCountUpwardsLastPastTheBoundOnOthers() {
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
+
+        // Fewer than 20 for each length of number.
+        assertThat(amend(102_000, n -> "q-" + n).idHashes()).hasSizeLessThan(6 * 20);
+    }
+
+    @Test
+    void idsOfAStartTimeAndACounterAreTakenAfterARestart() {
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
+        amend(1_200, n -> "1799400000" + n);
+
+        amend(20, n -> "1799403600" + n);
+
+        assertThat(ledger.orders().byNumber(1).amendmentCount()).isEqualTo(1_220);
+        assertThatThrownBy(() -> amend(1, n -> "179940000050")).hasMessageContaining("an old amendment");
+    }
+
+    @Test
+    void aLogOfTheLastReleaseReplaysToTheRangeThatItHad() {
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
 
-        assertThat(amend(102_000, n -> "q-" + n).idHashes()).hasSizeLessThan(20);
+        Trimmed trimmed = amend(2_000, n -> "q-" + 2 * n);
+
+        int dropped = trimmed.amendments();
+        assertThat(trimmed.ids()).containsExactly(new IdRange("q-", 2, 2L * dropped, dropped));
+        assertThat(trimmed.idHashes()).hasSize(19);
     }
 
     @Test
     void anOrderThatCanRememberNoMoreIdsTakesNoMoreAmendments() {
-        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
 
         assertThatThrownBy(() -> amend(102_000, n -> n + "x")).hasMessageContaining("can remember no more");
         assertThat(ledger.orders().byNumber(1).amendmentCount()).isGreaterThan(100_000);
@@ -50,7 +74,7 @@ class SpentIdsTest {
                         false,
                         false),
                 0);
-        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
         number = 2;
 
         assertThat(amend(3_000, n -> "q-" + n).amendments()).isGreaterThan(2_900);
