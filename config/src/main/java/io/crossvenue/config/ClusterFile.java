@@ -69,7 +69,9 @@ record ClusterFile(
         traders = Objects.requireNonNullElse(traders, List.of());
         Values.distinct("contracts", contracts.stream().map(ContractEntry::name));
         Values.distinct("traders", traders.stream().map(TraderEntry::name));
-        under("limits", () -> deskLimits(limits));
+        if (limits != null) {
+            under("limits", limits::check);
+        }
 
         credentialsDir = Objects.requireNonNullElse(credentialsDir, "credentials");
         witnessDir = Objects.requireNonNullElse(witnessDir, "/dev/shm");
@@ -110,10 +112,6 @@ record ClusterFile(
     }
 
     Limits deskLimits() {
-        return deskLimits(limits);
-    }
-
-    private static Limits deskLimits(@Nullable LimitsEntry limits) {
         return limits == null ? Limits.DEFAULT : limits.over(Limits.DEFAULT);
     }
 

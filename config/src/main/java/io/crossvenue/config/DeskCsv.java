@@ -5,6 +5,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -15,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +39,6 @@ public final class DeskCsv {
             "messagesPerSec",
             "children");
 
-    /** A spreadsheet takes a long run of digits for a number, and saves only its first 15 at most. */
-    private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+|[1-9]\\d{14}0{5,}");
-
     /** What spreadsheets, databases and people put in a cell that has no value. */
     private static final Pattern NO_VALUE =
             Pattern.compile("#N/A|#[A-Z/0]+[!?]|#+|\\\\N|-+|n/a|null|none|nan", Pattern.CASE_INSENSITIVE);
@@ -54,7 +54,14 @@ public final class DeskCsv {
     public static List<Contract> contracts(byte[] csv, Collection<String> venues, Desk desk) {
         List<String> columns = Stream.concat(Stream.of("name", "title", "opposite"), venues.stream())
                 .toList();
-        return new Sheet(csv, columns).map(row -> contract(row, venues, desk.contract(name(row))));
+        KnownNames known = new KnownNames(() -> desk.contracts().stream().map(Contract::name));
+        return new Sheet(csv, columns).map(row -> {
+            Contract old = desk.contract(name(row));
+            if (old == null) {
+                known.requireNew(row);
+            }
+            return contract(row, venues, old);
+        });
     }
 
     /** For a new cluster. */
@@ -64,7 +71,13 @@ public final class DeskCsv {
 
     /** The columns are name, role, key or keyHash, and one for each limit. A trader has keys only if they change. */
     public static List<Trader> traders(byte[] csv, Desk desk) {
-        return new Sheet(csv, TRADER_COLUMNS).map(row -> trader(row, desk));
+        KnownNames known = new KnownNames(() -> desk.traders().stream().map(Trader::name));
+        return new Sheet(csv, TRADER_COLUMNS).map(row -> {
+            if (desk.trader(name(row)) == null) {
+                known.requireNew(row);
+            }
+            return trader(row, desk);
+        });
     }
 
     /** The keys in a file of traders, by name, for a program that acts as those traders. */
@@ -87,6 +100,8 @@ public final class DeskCsv {
                 Refusal.require(
                         !NO_VALUE.matcher(symbol).matches(),
                         venue + " '" + symbol + "' is not a symbol; leave the cell empty if it is not listed there");
+                Listing was = old == null ? null : old.on(venue);
+                requireUndamaged(row, venue, was == null ? null : was.symbol());
                 symbols.put(venue, symbol);
             } else {
                 removed.add(venue);
@@ -123,7 +138,7 @@ public final class DeskCsv {
         Trader old = desk.trader(name(row));
         String key = row.text("key");
         Refusal.require(
-                key == null || !ROUNDED.matcher(key).matches(),
+                key == null || !SheetDamage.lostDigits(key),
                 "the key lost its digits in a spreadsheet; format the column as text and enter it again");
         Refusal.require(key == null || row.text("keyHash") == null, "give a key or a keyHash, not both");
         String keyHash = key == null ? row.text("keyHash") : Keys.hashOfChosen(key);
@@ -154,20 +169,21 @@ public final class DeskCsv {
     }
 
     private static LimitsEntry limits(Sheet.Row row) {
-        Long messagesPerSec = whole(row, "messagesPerSec", Integer.MAX_VALUE);
-        Long children = whole(row, "children", Limits.CHILDREN_MAX);
         return new LimitsEntry(
-                whole(row, "orderSize", Long.MAX_VALUE),
+                limit(row, "orderSize", true),
                 limit(row, "orderValue", false),
                 limit(row, "distance", false),
-                whole(row, "position", Long.MAX_VALUE),
-                messagesPerSec == null ? null : messagesPerSec.intValue(),
-                children == null ? null : children.intValue());
+                limit(row, "position", true),
+                limit(row, "messagesPerSec", true),
+                limit(row, "children", true));
     }
 
-    /** An empty cell is 0, which stands for the desk's limit. */
-    private static @Nullable BigDecimal limit(Sheet.Row row, String column, boolean whole) {
-        return row.has(column) ? Objects.requireNonNullElse(row.number(column, whole), BigDecimal.ZERO) : null;
+    private static @Nullable String limit(Sheet.Row row, String column, boolean whole) {
+        if (!row.has(column)) {
+            return null;
+        }
+        BigDecimal number = LimitsEntry.NONE.equalsIgnoreCase(row.text(column)) ? null : row.number(column, whole);
+        return number == null ? LimitsEntry.NONE : number.toString();
     }
 
     private static String name(Sheet.Row row) {
@@ -181,19 +197,43 @@ public final class DeskCsv {
     private static @Nullable String identifier(Sheet.Row row, String column) {
         String cell = row.text(column);
         Refusal.require(
-                cell == null || !ROUNDED.matcher(cell).matches(),
+                cell == null || !SheetDamage.lostDigits(cell),
                 column + " '" + cell
                         + "' lost its digits in a spreadsheet; format the column as text and enter it again");
         return cell != null && cell.matches("=\".+\"") ? cell.substring(2, cell.length() - 1) : cell;
     }
 
-    private static @Nullable Long whole(Sheet.Row row, String column, long max) {
-        BigDecimal number = limit(row, column, true);
-        if (number == null) {
-            return null;
+    /** A spreadsheet never saves a cell as ="4512", so one that is written so is meant. */
+    private static void requireUndamaged(Sheet.Row row, String column, @Nullable String original) {
+        String cell = text(row, column);
+        if (original != null && SheetDamage.changed(original, cell)) {
+            throw new Refusal(
+                    Refusal.Kind.INVALID,
+                    column + " '" + cell + "' is what a spreadsheet makes of '" + original
+                            + "'; format the column as text and enter it again, or write =\"" + cell
+                            + "\" if you mean it");
         }
-        Refusal.require(number.stripTrailingZeros().scale() <= 0, column + " must be a whole number");
-        Refusal.require(number.compareTo(BigDecimal.valueOf(max)) <= 0, column + " may be at most " + max);
-        return number.longValue();
+    }
+
+    /** Keeps a row for 007 that has become 7 from adding a second trader or contract, and leaving the first as it was. */
+    private static final class KnownNames {
+        private final Supplier<Stream<String>> names;
+        private @Nullable Map<BigDecimal, String> byNumber;
+
+        KnownNames(Supplier<Stream<String>> names) {
+            this.names = names;
+        }
+
+        void requireNew(Sheet.Row row) {
+            BigDecimal number = SheetDamage.number(name(row));
+            if (number != null) {
+                if (byNumber == null) {
+                    byNumber = names.get()
+                            .filter(name -> SheetDamage.number(name) != null)
+                            .collect(Collectors.toMap(SheetDamage::number, name -> name, (first, second) -> first));
+                }
+                requireUndamaged(row, "name", byNumber.get(number));
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,13 +44,13 @@ final class FirstDesk {
                 csv -> DeskCsv.contracts(csv, file.venues().keySet())));
         List<Trader> traders = new ArrayList<>();
         traders.add(new TraderEntry(OPERATOR, "operator", operatorKeyHash, null).trader());
-        file.traders().forEach(entry -> traders.add(entry.trader()));
+        file.traders().forEach(entry -> traders.add(read("the limits of " + entry.name() + ":", entry::trader)));
         traders.addAll(sheet(config, file.tradersFile(), DeskCsv::traders));
         DeskChange desk = new DeskChange.Together(List.of(
                 new DeskChange.PutVenues(venues),
                 new DeskChange.PutContracts(contracts),
                 new DeskChange.PutTraders(traders),
-                new DeskChange.SetLimits("", file.deskLimits())));
+                new DeskChange.SetLimits("", read("limits:", file::deskLimits))));
         try {
             Values.distinct("the list of contracts", contracts.stream().map(Contract::name));
             Values.distinct(
@@ -82,8 +83,12 @@ final class FirstDesk {
     }
 
     private static <T> List<T> sheet(RouterConfig config, @Nullable String name, Function<byte[], List<T>> reader) {
+        return name == null ? List.of() : read(name, () -> reader.apply(Text.bytesOf(config.resolve(name))));
+    }
+
+    private static <T> T read(String name, Supplier<T> reader) {
         try {
-            return name == null ? List.of() : reader.apply(Text.bytesOf(config.resolve(name)));
+            return reader.get();
         } catch (Refusal e) {
             throw new IllegalArgumentException(name + " " + e.detail(), e);
         }

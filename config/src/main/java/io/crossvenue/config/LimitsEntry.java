@@ -1,33 +1,80 @@
 package io.crossvenue.config;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.money.Dollars;
 import java.math.BigDecimal;
-import java.util.Objects;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Risk limits, as they are written: money and distance in dollars. */
+/**
+ * Risk limits as an operator gives them, in a file, a sheet, a command or a request. Each is a number, with money and
+ * distance in dollars, or {@value #NONE}.
+ */
 public record LimitsEntry(
-        @Nullable Long orderSize,
-        @Nullable BigDecimal orderValue,
-        @Nullable BigDecimal distance,
-        @Nullable Long position,
-        @Nullable Integer messagesPerSec,
-        @Nullable Integer children) {
+        @Nullable String orderSize,
+        @Nullable String orderValue,
+        @Nullable String distance,
+        @Nullable String position,
+        @Nullable String messagesPerSec,
+        @Nullable String children) {
+    /** Removes a limit. A trader who has none of their own has the desk's. */
+    public static final String NONE = "none";
 
-    /** With those left out taken from the defaults given. */
+    /**
+     * With those left out taken from the defaults given. {@link Limits} stores none as 0, but whoever types 0 may mean
+     * to stop all trading, so that is refused.
+     */
     public Limits over(Limits defaults) {
-        int units = defaults.distance();
-        if (distance != null) {
-            units = distance.signum() == 0 ? 0 : Dollars.price("distance", distance);
-        }
+        return over(defaults, false);
+    }
+
+    /**
+     * Checks a cluster's file as a router starts. Only {@code init} uses its limits, so one that an earlier release
+     * took with a 0 must not stop the router.
+     */
+    void check() {
+        over(Limits.UNSET, true);
+    }
+
+    private Limits over(Limits old, boolean zeroIsNone) {
+        Reader limit = new Reader(zeroIsNone);
         return new Limits(
-                        Objects.requireNonNullElse(orderSize, defaults.orderSize()),
-                        orderValue == null ? defaults.orderValueMicros() : Dollars.micros("orderValue", orderValue),
-                        units,
-                        Objects.requireNonNullElse(position, defaults.position()),
-                        Objects.requireNonNullElse(messagesPerSec, defaults.messagesPerSec()),
-                        Objects.requireNonNullElse(children, defaults.children()))
+                        limit.whole("orderSize", orderSize, old.orderSize(), Long.MAX_VALUE),
+                        limit.read("orderValue", orderValue, old.orderValueMicros(), Dollars::micros),
+                        (int) limit.read("distance", distance, old.distance(), Dollars::price),
+                        limit.whole("position", position, old.position(), Long.MAX_VALUE),
+                        (int) limit.whole("messagesPerSec", messagesPerSec, old.messagesPerSec(), Integer.MAX_VALUE),
+                        (int) limit.whole("children", children, old.children(), Limits.CHILDREN_MAX))
                 .checked();
+    }
+
+    private record Reader(boolean zeroIsNone) {
+        long whole(String name, @Nullable String given, long old, long most) {
+            return read(name, given, old, (unused, number) -> {
+                Refusal.require(number.compareTo(BigDecimal.valueOf(most)) <= 0, name + " may be at most " + most);
+                Refusal.require(Numbers.isWhole(number, 1, most), name + " must be a whole number");
+                return number.longValue();
+            });
+        }
+
+        long read(String name, @Nullable String given, long old, ToLongBiFunction<String, BigDecimal> stored) {
+            if (given == null) {
+                return old;
+            } else if (given.equalsIgnoreCase(NONE)) {
+                return 0;
+            }
+            BigDecimal number = Numbers.valueOf(given);
+            if (number == null || number.signum() < 0) {
+                throw new Refusal(Refusal.Kind.INVALID, name + " must be a number above 0, or " + NONE);
+            } else if (number.signum() > 0) {
+                return stored.applyAsLong(name, number);
+            }
+            Refusal.require(
+                    zeroIsNone,
+                    name + " cannot be 0; to remove the limit give '" + NONE
+                            + "', and to stop the trading use a kill switch");
+            return 0;
+        }
     }
 }

@@ -25,9 +25,9 @@ final class SheetNumbers {
         String text = plain(cell);
         boolean plausible = text.matches("\\.?\\d.*");
         BigDecimal point =
-                plausible && WITH_POINT.matcher(text).matches() ? new BigDecimal(text.replace(",", "")) : null;
+                plausible && WITH_POINT.matcher(text).matches() ? Numbers.valueOf(text.replace(",", "")) : null;
         BigDecimal comma = plausible && WITH_COMMA.matcher(text).matches()
-                ? new BigDecimal(text.replace(".", "").replace(',', '.'))
+                ? Numbers.valueOf(text.replace(".", "").replace(',', '.'))
                 : null;
         if (point != null && comma != null && !decimalPoint && point.compareTo(comma) != 0) {
             throw new Refusal(
@@ -40,7 +40,7 @@ final class SheetNumbers {
         if (number == null) {
             // A long cell may be someone's key, in the wrong column.
             String shown = cell.length() < Keys.LENGTH_MIN ? ", not '" + cell + "'" : "";
-            throw new Refusal(Refusal.Kind.INVALID, column + " must be a number of 0 or more" + shown);
+            throw new Refusal(Refusal.Kind.INVALID, column + " must be a number above 0" + shown);
         }
         return number;
     }

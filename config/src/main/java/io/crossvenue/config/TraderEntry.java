@@ -13,7 +13,10 @@ public record TraderEntry(
         @Nullable String keyHash,
         @Nullable LimitsEntry limits) {
     public TraderEntry {
-        trader(Values.required("name", name), role, keyHash, limits);
+        trader(Values.required("name", name), role, keyHash, null);
+        if (limits != null) {
+            limits.check();
+        }
     }
 
     Trader trader() {

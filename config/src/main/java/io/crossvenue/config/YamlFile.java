@@ -27,7 +27,7 @@ import org.yaml.snakeyaml.nodes.Tag;
  */
 public final class YamlFile {
     private static final ObjectMapper READER = YamlTree.strictMapper()
-            .addHandler(new OtherNumbers())
+            .addHandler(new NumberForRecord())
             .addModule(new SimpleModule().addDeserializer(Address.class, new AddressReader()))
             .build();
 
@@ -76,8 +76,8 @@ public final class YamlFile {
         return TextNode.valueOf(scalar.getValue());
     }
 
-    /** Numbers that Jackson does not read from text: 100_000, and one that stands for a record, such as a fixed delay. */
-    private static final class OtherNumbers extends DeserializationProblemHandler {
+    /** Reads a number that stands for a record, such as a fixed delay. */
+    private static final class NumberForRecord extends DeserializationProblemHandler {
         @Override
         public Object handleMissingInstantiator(
                 DeserializationContext context,
@@ -88,14 +88,6 @@ public final class YamlFile {
                 throws IOException {
             return creators != null && creators.canCreateFromDouble()
                     ? creators.createFromDouble(context, context.readValue(parser, Double.class))
-                    : NOT_HANDLED;
-        }
-
-        @Override
-        public Object handleWeirdStringValue(DeserializationContext context, Class<?> type, String text, String why)
-                throws IOException {
-            return text.matches("-?[0-9]+(_[0-9]+)+(\\.[0-9]+)?")
-                    ? READER.treeToValue(TextNode.valueOf(text.replace("_", "")), type)
                     : NOT_HANDLED;
         }
     }

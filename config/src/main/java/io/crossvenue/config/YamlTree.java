@@ -81,13 +81,12 @@ public final class YamlTree {
         }
     }
 
-    /** For turning such trees into records. By default Jackson would take {@code ""} for no number, and 1.5 for 1. */
+    /** For turning such trees into records. By default Jackson would take {@code ""} for no value, and 1.5 for 1. */
     public static JsonMapper.Builder strictMapper() {
         JsonMapper.Builder mapper = JsonMapper.builder()
-                .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+                .addModule(new NumberReaders())
                 .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS);
-        for (LogicalType type :
-                List.of(LogicalType.Integer, LogicalType.Float, LogicalType.Boolean, LogicalType.OtherScalar)) {
+        for (LogicalType type : List.of(LogicalType.Boolean, LogicalType.OtherScalar)) {
             mapper.withCoercionConfig(
                     type,
                     config -> config.setAcceptBlankAsEmpty(true)

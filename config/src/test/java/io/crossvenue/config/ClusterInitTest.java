@@ -56,6 +56,27 @@ class ClusterInitTest {
     }
 
     @Test
+    void aLimitOfZeroStopsInitButNoRouterThatHasADesk() throws IOException {
+        RouterConfig desks = config(RouterConfigTest.LOCAL + "limits: {children: 0}\n");
+        RouterConfig traders = config(RouterConfigTest.LOCAL.replace("\"0.05\"", "0"));
+
+        assertThatThrownBy(() -> ClusterInit.inPlace(desks)).hasMessageContaining("limits: children cannot be 0");
+        assertThatThrownBy(() -> ClusterInit.inPlace(traders))
+                .hasMessageContaining("the limits of no: distance cannot be 0");
+        assertThat(desks.dataDir(2)).doesNotExist();
+    }
+
+    @Test
+    void numbersAreReadByTheirValueAndNoneRemovesADefaultLimit() throws IOException {
+        ClusterFile file = config(RouterConfigTest.LOCAL.replace("shards: 2", "shards: 2.0")
+                        + "limits: {messagesPerSec: none, children: 1.5e2}\n")
+                .file();
+
+        assertThat(file.shards()).isEqualTo(2);
+        assertThat(file.deskLimits()).isEqualTo(new Limits(0, 0, 0, 0, 0, 150));
+    }
+
+    @Test
     void theFirstDeskHasTheFilesContractsAndAnOperatorWhoseKeyIsStoredNowhere() throws IOException {
         Files.writeString(folder.resolve("more.csv"), "name\nSNOW\n");
         RouterConfig config = config(RouterConfigTest.LOCAL + "contractsFile: more.csv\n");

@@ -19,6 +19,9 @@ import io.crossvenue.core.order.Outcome;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sheets that are uploaded over contracts and traders that the desk already has. */
 class DeskCsvEditTest {
@@ -123,5 +126,75 @@ class DeskCsvEditTest {
 
     private static Contract rain(String title, Listing... listings) {
         return new Contract("RAIN", title, List.of(listings));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"orderSize", "orderValue", "distance", "position", "messagesPerSec", "children"})
+    void aLimitOfZeroIsRefusedAndNoneRemovesIt(String limit) {
+        assertThatThrownBy(() -> trader("name," + limit + "\nann,0.0"))
+                .hasMessageContainingAll("line 2: " + limit + " cannot be 0", "'none'");
+        assertThat(trader("name," + limit + "\nann,None").limits())
+                .isNotEqualTo(LIMITS)
+                .isEqualTo(trader("name," + limit + "\nann,").limits());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            004512             | 4512
+            731905             | 731905.0
+            731905             | 731,905
+            12E5               | 1200000
+            1.234567890        | 1.23456789
+            1.234567890        | 1,23456789
+            1.234567891234     | 1.234567891
+            482915736402918573 | 482915736402918000
+            482915736402918573 | 482915736402919000
+            482915736402918573 | 482915736402918592
+            MAY-26             | 26-May
+            SEPT2              | 2-Sep
+            2030-05-01         | 5/1/2030
+            """)
+    void aSymbolThatASpreadsheetChangedIsRefusedUnlessItIsWrittenAsText(String symbol, String saved) {
+        assertThatThrownBy(() -> symbolAfter(symbol, saved))
+                .hasMessageContaining("line 2: alder '%s' is what a spreadsheet makes of '%s'", saved, symbol);
+        assertThat(symbolAfter(symbol, "=\"" + saved + "\"")).isEqualTo(saved);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "004512,004512",
+        "004512,004513",
+        "1000000009,1000000010",
+        "1.25,1.3",
+        "MAY-26,JUN-26",
+        "482915736402918573,482915736402918574"
+    })
+    void anotherSymbolIsTaken(String symbol, String next) {
+        assertThat(symbolAfter(symbol, next)).isEqualTo(next);
+    }
+
+    @Test
+    void aNameThatLostItsZerosAddsNobody() {
+        Desk known = with(new DeskChange.Together(List.of(
+                new DeskChange.PutContracts(List.of(new Contract("0042", "", List.of()))),
+                new DeskChange.PutTraders(List.of(new Trader("007", Role.TRADER, List.of(), LIMITS))))));
+
+        assertThatThrownBy(() -> DeskCsv.traders("name,position\n7,1".getBytes(UTF_8), known))
+                .hasMessageContaining("name '7' is what a spreadsheet makes of '007'");
+        assertThatThrownBy(() -> DeskCsv.contracts("name,title\n42,Hail".getBytes(UTF_8), VENUES, known))
+                .hasMessageContaining("name '42' is what a spreadsheet makes of '0042'");
+        assertThat(DeskCsv.traders("name\n8\n007".getBytes(UTF_8), known)).hasSize(2);
+    }
+
+    private String symbolAfter(String symbol, String cell) {
+        Desk listed = with(new DeskChange.PutContracts(List.of(rain("", new Listing("alder", symbol, Outcome.YES)))));
+        return DeskCsv.contracts(("name;alder\nRAIN;" + cell).getBytes(UTF_8), VENUES, listed)
+                .get(0)
+                .on("alder")
+                .symbol();
+    }
+
+    private Desk with(DeskChange change) {
+        return desk.after(new Revision(desk.revision() + 1, 0, "ann", 0, change));
     }
 }

@@ -110,7 +110,7 @@ class DeskCsvTest {
             name,orderSize~ann,10,000       | line 2: cell 3 has no heading
             name;orderSize~ann;10.000       | line 2: orderSize '10.000' could be 10 or 10000
             name,orderSize~ann,1.5          | line 2: orderSize must be a whole number
-            name,orderSize~ann,-1           | line 2: orderSize must be a number of 0 or more
+            name,orderSize~ann,-1           | line 2: orderSize must be a number above 0
             name,orderSize~ann,1E+99        | line 2: orderSize may be at most
             name,key~ann,short              | line 2: key must be 16 to 128
             name,role,orderSize~ann,trader  | line 2: this row ends before the column 'orderSize'

@@ -173,7 +173,7 @@ class RouterConfigTest {
             shards: 2          | replicas: 2        | line 5: replicas must be odd
             shards: 2          | traders: []        | line 17: traders is given twice
             shards: 2          | shards: [2         | not YAML
-            shards: 2          | limits: {position: -1} | line 5: limits: a limit must not be negative
+            shards: 2          | limits: {position: -1} | line 5: limits: position must be a number above 0, or none
             127.0.0.1:8101     | 127.0.0.1          | line 3: routers.1.http: '127.0.0.1' is not host:port
             127.0.0.1:7101     | 0.0.0.0:7101       | line 3: routers.1: peer must be an address
             127.0.0.1:7101     | 127.0.0.1:7100     | line 1: routers has 127.0.0.1:7100 twice
@@ -192,7 +192,7 @@ class RouterConfigTest {
             shards: 2          | ---                | line 6: a second document starts here
             "0.07"             | ``                 | line 12: venues.alder.fee.taker.quadratic has no value
             "0.07"             | ""                 | line 12: venues.alder.fee.taker.quadratic: must be a number
-            "2500.50"          | " "                | line 18: traders.0.limits.orderValue: must be a number
+            "2500.50"          | " "                | line 18: traders.0: orderValue must be a number
             "2500.50"          | ~                  | line 18: '~' is not a value
             Sec: 3000          | Sec:               | line 13: venues.alder.messagesPerSec has no value
             Sec: 3000          | Sec: ""            | line 13: venues.alder.messagesPerSec: must be a whole number

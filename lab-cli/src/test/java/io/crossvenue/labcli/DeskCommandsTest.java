@@ -33,7 +33,9 @@ class DeskCommandsTest {
         String revoked = terminal.ok("admin issue-key carol").strip();
         terminal.ok("admin revoke-key carol all");
         String key = terminal.ok("admin issue-key carol").strip();
-        terminal.ok("admin limits --trader carol --order-size 50");
+        terminal.ok("admin limits --trader carol --order-size 50 --children none");
+        assertThat(terminal.refused("admin limits --trader carol --order-size 0"))
+                .contains("cannot be 0", "'none'");
         terminal.ok("admin kill contract C9");
         String id = terminal.json("buy C0 50 0.10 --tif gtc --key " + key)
                 .path("orderId")

@@ -151,11 +151,11 @@ class HttpApiTest {
         api.call(200, operator, "settleChild", "{'note':'a drill','fills':[],'route':false}", id + "-2");
         CLUSTER.control(venue, "POST", "/events", Map.of("do", "undo"));
         terminal.await("explain " + id, "settled one of its children by hand");
-        api.call(200, operator, "setTraderLimits", "{'children':0}", "T0");
+        api.call(200, operator, "setTraderLimits", "{'children':'none'}", "T0");
     }
 
     private void changeTheDesk() throws Exception {
-        api.call(200, operator, "setLimits", "{'orderValue':'1000000.50','distance':0}");
+        api.call(200, operator, "setLimits", "{'orderValue':'1000000.50','distance':'none'}");
         api.call(200, operator, "setKill", "{'scope':'contract','name':'C19','on':true}");
         api.call(422, trader, "submitOrder", order("killed", "C19", 1, "0.50", "ioc"));
         api.call(200, operator, "setVenueTerms", "{'queriesPerSec':500}", "cedar");

@@ -85,6 +85,18 @@ class ReconcileTest {
         assertThat(run.exit()).isEqualTo(exit);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            "size":8         | "size":0.8e1
+            "size":8         | "size":"8.00"
+            1896047999000000 | 1896047999000000.0
+            1896048001000000 | 1.896048001e+15
+            """)
+    void aNumberIsReadByItsValue(String plain, String spelt) throws IOException {
+        assertThat(reconcile(RECORD.replace(plain, spelt), "--to 2030-02-01").out())
+                .contains("4 agree, 0 differ");
+    }
+
     @Test
     void anEventIsReadWithoutItsSpaces() throws IOException {
         assertThat(reconcile(RECORD.replace("\"fill\"", "\"fill \""), "--to 2030-02-01")

@@ -1,6 +1,7 @@
 package io.crossvenue.api.json;
 
 import io.crossvenue.config.ContractEdit;
+import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.AnnouncedFee;
 import io.crossvenue.core.desk.Contract;
@@ -51,13 +52,14 @@ public final class DeskJson {
 
     /** Those that the body leaves out stay as they were. */
     public static Limits changedLimits(JsonFields body, Limits old) {
-        return new Limits(
-                body.has("orderSize") ? body.count("orderSize") : old.orderSize(),
-                body.has("orderValue") ? body.micros("orderValue") : old.orderValueMicros(),
-                body.has("distance") ? body.priceOrZero("distance") : old.distance(),
-                body.has("position") ? body.count("position") : old.position(),
-                body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
-                body.has("children") ? body.count("children") : old.children());
+        return new LimitsEntry(
+                        body.numberOrWord("orderSize"),
+                        body.numberOrWord("orderValue"),
+                        body.numberOrWord("distance"),
+                        body.numberOrWord("position"),
+                        body.numberOrWord("messagesPerSec"),
+                        body.numberOrWord("children"))
+                .over(old);
     }
 
     /** With {@code onlyThese}, the body's listings are all that the contract has. */

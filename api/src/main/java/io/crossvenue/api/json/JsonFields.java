@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.crossvenue.config.Numbers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Terms;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A JSON object from a client. Nothing is coerced or rounded, and each {@link Refusal} names its field. */
 public final class JsonFields {
@@ -110,14 +112,21 @@ public final class JsonFields {
         JsonNode value = required(name);
         if (value.isNumber()) {
             BigDecimal number = number(name, value);
-            if (number.stripTrailingZeros().scale() <= 0
-                    && number.compareTo(BigDecimal.valueOf(least)) >= 0
-                    && number.compareTo(BigDecimal.valueOf(most)) <= 0) {
+            if (Numbers.isWhole(number, least, most)) {
                 return number.longValue();
             }
         }
         throw invalid(path + name + " must be a whole number from " + least + " to " + most
                 + (value.isTextual() ? ", not a string" : ""));
+    }
+
+    /** For a field that takes a number or a word. Null if it is left out. */
+    public @Nullable String numberOrWord(String name) {
+        if (!has(name)) {
+            return null;
+        }
+        JsonNode value = required(name);
+        return value.isNumber() ? number(name, value).toString() : value.asText();
     }
 
     public int count(String name) {

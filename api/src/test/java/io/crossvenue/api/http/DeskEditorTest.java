@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
@@ -346,5 +347,26 @@ class DeskEditorTest {
 
     private void leadersCheck(Timing timing, DeskChange change) {
         new LastWord(timing, server.front.clockMicros()).checkDeskChange(server.front.desk, change);
+    }
+
+    @Test
+    void aLimitOfZeroIsRefusedAndNoneRemovesIt() throws Exception {
+        for (String path : List.of("/v1/admin/limits", "/v1/admin/traders/alice/limits")) {
+            for (String limit : DeskJson.LIMIT_FIELDS) {
+                String body = "{\"" + limit + "\":%s}";
+                JsonNode none = TestServer.json(server.call("PATCH", path, OPERATOR, body.formatted("\"none\"")));
+                server.call("PATCH", path, OPERATOR, body.formatted(limit.equals("distance") ? "0.5" : "5"));
+                Desk limited = server.front.desk;
+
+                HttpResponse<String> zero = server.call("PATCH", path, OPERATOR, body.formatted("0"));
+
+                assertThat(zero.statusCode()).isEqualTo(400);
+                assertThat(zero.body()).contains(limit + " cannot be 0", "'none'");
+                assertThat(server.front.desk).isSameAs(limited);
+                assertThat(TestServer.json(server.call("PATCH", path, OPERATOR, body.formatted("\"none\""))))
+                        .isEqualTo(none);
+                assertThat(none.findValue(limit).asDouble()).isZero();
+            }
+        }
     }
 }

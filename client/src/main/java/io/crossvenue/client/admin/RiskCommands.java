@@ -48,7 +48,7 @@ final class RiskCommands {
     @Command(
             name = "limits",
             description =
-                    "Show or change the desk's risk limits, or change a trader's. 0 means none for the desk, and the desk's for a trader.")
+                    "Show or change the desk's risk limits, or change a trader's. Give 'none' to remove one. A trader with none has the desk's.")
     static final class SetLimits extends OperatorCommand {
         @Option(names = "--trader", description = "Change this trader's own limits.")
         @Nullable
@@ -56,7 +56,7 @@ final class RiskCommands {
 
         @Option(names = "--order-size", description = "Contracts in one order.")
         @Nullable
-        Long orderSize;
+        String orderSize;
 
         @Option(names = "--order-value", paramLabel = "DOLLARS", description = "What one order can lose.")
         @Nullable
@@ -71,15 +71,15 @@ final class RiskCommands {
 
         @Option(names = "--position", description = "Net contracts in one contract, were every open order to fill.")
         @Nullable
-        Long position;
+        String position;
 
         @Option(names = "--messages-per-sec", description = "Submits and amendments on one shard.")
         @Nullable
-        Long messagesPerSec;
+        String messagesPerSec;
 
         @Option(names = "--children", description = "Children for each order.")
         @Nullable
-        Long children;
+        String children;
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
@@ -93,7 +93,7 @@ final class RiskCommands {
             if (trader == null) {
                 show(
                         changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
-                        (out, limits) -> out.table(List.of(limits), String.join(" ", DeskJson.LIMIT_FIELDS)));
+                        (out, limits) -> out.table(List.of(limits), String.join("? ", DeskJson.LIMIT_FIELDS) + "?"));
             } else {
                 Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
                 show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.admin.RecordedFill.Figures;
 import io.crossvenue.client.admin.RecordedFill.Kind;
+import io.crossvenue.config.Numbers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import java.io.BufferedReader;
@@ -28,6 +29,11 @@ final class VenueRecord {
             .with(StreamReadFeature.STRICT_DUPLICATE_DETECTION);
     private static final Map<String, Kind> KINDS =
             Map.of("fill", Kind.FILL, "bust", Kind.BUST, "correct", Kind.PRICE, "order", Kind.ORDER);
+
+    private static final int MICROS_DIGITS = 16;
+
+    /** Far above any fill, and low enough that its value fits a long. */
+    private static final long SIZE_MAX = 1_000_000_000_000L;
 
     private static final int POLLS = 20;
     private static final long POLL_MILLIS = 50;
@@ -101,29 +107,26 @@ final class VenueRecord {
     }
 
     private static Figures figures(JsonNode line) {
-        String size = text(line, "size");
-        Refusal.require(size.matches("[0-9]{1,18}"), "size must be a whole number, not '" + size + "'");
+        BigDecimal size = number(line, "size");
+        Refusal.require(
+                Numbers.isWhole(size, 0, SIZE_MAX), "size must be a whole number, not '" + text(line, "size") + "'");
         return Figures.of(
-                Long.parseLong(size),
-                Dollars.price("price", decimal(line, "price")),
-                Dollars.micros("fee", decimal(line, "fee")));
+                size.longValue(),
+                Dollars.price("price", number(line, "price")),
+                Dollars.micros("fee", number(line, "fee")));
     }
 
     /** Microseconds have 16 digits from 2001 to 2286. A time in any other unit would fall outside every span. */
     private static long time(JsonNode line) {
-        String t = text(line, "t");
+        BigDecimal t = number(line, "t");
         Refusal.require(
-                t.matches("[1-9][0-9]{15}"),
-                "t must be microseconds since 1970, which have 16 digits, not '" + t + "'");
-        return Long.parseLong(t);
+                t.signum() > 0 && t.precision() - t.scale() == MICROS_DIGITS,
+                "t must be microseconds since 1970, which have 16 digits, not '" + text(line, "t") + "'");
+        return t.longValue();
     }
 
-    private static BigDecimal decimal(JsonNode line, String key) {
-        String text = text(line, key);
-        Refusal.require(
-                text.matches("-?[0-9]*\\.?[0-9]+([eE][-+]?[0-9]{1,2})?"),
-                key + " must be in dollars, such as 0.53, not '" + text + "'");
-        return new BigDecimal(text);
+    private static BigDecimal number(JsonNode line, String key) {
+        return Numbers.decimal(key, text(line, key));
     }
 
     private static String text(JsonNode line, String key) {

@@ -37,7 +37,7 @@ class LongBlotterTest {
     @Test
     void everyOrderIsListedButOnlyThoseInViewAreDrawn(@TempDir Path downloads) throws IOException {
         int orders = Integer.getInteger("blotter.orders");
-        CLUSTER.call(0, "PATCH", "/v1/admin/limits", CLUSTER.info().operatorKey(), Map.of("messagesPerSec", 0));
+        CLUSTER.call(0, "PATCH", "/v1/admin/limits", CLUSTER.info().operatorKey(), Map.of("messagesPerSec", "none"));
         CLUSTER.setBook("alder", "C0", "", "0.50 1000000");
         IntStream.range(0, orders).parallel().forEach(LongBlotterTest::buy);
 

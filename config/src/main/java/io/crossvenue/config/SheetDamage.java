@@ -1,0 +1,74 @@
+package io.crossvenue.config;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Recognises what a spreadsheet makes of a name or a symbol that it takes for a number or a date. */
+final class SheetDamage {
+    /** A spreadsheet keeps this many of a number's digits. */
+    private static final int DIGITS_KEPT = 15;
+
+    /** It also saves a long fraction as it shows it, with at least this many. */
+    private static final int DIGITS_SHOWN = 9;
+
+    private static final Pattern ROUNDED = Pattern.compile("\\d([.,]\\d+)?[Ee]\\+\\d+|[1-9]\\d{14}0{5,}");
+    private static final Pattern SAVED_DATE =
+            Pattern.compile("\\d\\d?-[A-Z][a-z]{2}(-\\d\\d)?|[A-Z][a-z]{2}-\\d\\d|\\d\\d?([/.])\\d\\d?\\2\\d{4}");
+
+    private SheetDamage() {}
+
+    /** Whether the cell shows by itself that digits are gone, as 1.2E+11 does. */
+    static boolean lostDigits(String cell) {
+        return ROUNDED.matcher(cell).matches();
+    }
+
+    /** Whether the cell differs from the original only as a spreadsheet would have changed it. */
+    static boolean changed(String original, String cell) {
+        return !cell.equals(original) && (sameNumber(original, cell) || sameDate(original, cell));
+    }
+
+    /** The same for all spellings of one number, and null for any other text. */
+    static @Nullable BigDecimal number(String text) {
+        BigDecimal number = Numbers.valueOf(text);
+        return number == null ? null : number.stripTrailingZeros();
+    }
+
+    private static boolean sameNumber(String original, String cell) {
+        BigDecimal was = number(original);
+        return was != null
+                && Stream.of(cell.replaceAll("[,\\h]", ""), cell.replace(',', '.'))
+                        .map(SheetDamage::number)
+                        .anyMatch(now -> now != null && savedAs(was, now));
+    }
+
+    private static boolean savedAs(BigDecimal was, BigDecimal now) {
+        int digits = now.scale() > 0 ? Math.max(DIGITS_SHOWN, now.precision()) : DIGITS_KEPT;
+        return Stream.of(
+                        was,
+                        was.round(new MathContext(digits, RoundingMode.HALF_UP)),
+                        was.round(new MathContext(digits, RoundingMode.DOWN)),
+                        BigDecimal.valueOf(was.doubleValue()),
+                        new BigDecimal(was.doubleValue()))
+                .anyMatch(saved -> saved.compareTo(now) == 0);
+    }
+
+    /** MAY-26 comes back as 26-May, and 2030-05-01 as 5/1/2030. */
+    private static boolean sameDate(String original, String cell) {
+        return SAVED_DATE.matcher(cell).matches() && dateParts(original).equals(dateParts(cell));
+    }
+
+    private static Set<String> dateParts(String text) {
+        return new HashSet<>(List.of(text.toLowerCase(Locale.ROOT)
+                .replaceAll("(?<!\\d)0(?=\\d)", "")
+                .replaceAll("(?<=[a-z]{3})[a-z]+", "")
+                .split("[-/. ]|(?<=[a-z])(?=\\d)|(?<=\\d)(?=[a-z])", -1)));
+    }
+}
