@@ -430,7 +430,7 @@ public final class Gateway {
 
     /** The page is asked for again in any case. */
     public void pageRefused(Trouble trouble) {
-        replies.trouble(trouble, true);
+        replies.trouble(trouble, true, firstArrivalMicros());
     }
 
     public void received(CorrectionPage page) {

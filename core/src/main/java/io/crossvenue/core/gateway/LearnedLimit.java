@@ -26,6 +26,7 @@ final class LearnedLimit {
     private final TokenBucket bucket;
     private double perSec;
     private long changedNs;
+    private boolean everCut;
     private long cutNs;
     private long secondStartNs;
     private int sentThisSecond;
@@ -65,14 +66,23 @@ final class LearnedLimit {
         return perSec < configuredPerSec;
     }
 
-    /** Refusals within a round trip of a cut are of messages that left before it, so they do not cut again. */
-    void refused(long roundTripNs, long nowNs) {
-        if (!lowered() || nowNs - cutNs > roundTripNs) {
+    /**
+     * A refusal that the venue made before the last cut, or within a round trip of it, is of a message that left before
+     * that cut. It does not cut again, however late its report comes.
+     *
+     * @param ageNs how long ago the venue made it
+     */
+    void refused(long ageNs, long roundTripNs, long nowNs) {
+        boolean news = !everCut || nowNs - ageNs - cutNs > roundTripNs;
+        if (news) {
+            everCut = true;
             cutNs = nowNs;
             double sentPerSec = Math.max(TELLING_PER_SEC, Math.max(sentLastSecond, sentThisSecond));
             change(Math.max(LEAST_PER_SEC, Math.min(perSec / 2, sentPerSec)), nowNs);
         }
-        bucket.drain(nowNs);
+        if (news || ageNs <= roundTripNs) {
+            bucket.drain(nowNs);
+        }
     }
 
     private void change(double wantedPerSec, long nowNs) {

@@ -222,8 +222,8 @@ final class MessageScheduler {
         forgetPage();
     }
 
-    void overLimit(boolean query, long roundTripNs) {
-        (query ? queries : messages).refused(roundTripNs, time.nowNs());
+    void overLimit(boolean query, long ageNs, long roundTripNs) {
+        (query ? queries : messages).refused(ageNs, roundTripNs, time.nowNs());
     }
 
     private void pump() {

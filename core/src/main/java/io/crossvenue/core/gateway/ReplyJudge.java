@@ -79,7 +79,7 @@ final class ReplyJudge {
             if (report.state() != ChildState.REJECTED) {
                 poller.health.traded();
             }
-            trouble(report.trouble(), false);
+            trouble(report.trouble(), false, report.atMicros());
             if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
                 probe.timed(watch.venueOrder, watch.writtenNs);
             }
@@ -146,7 +146,7 @@ final class ReplyJudge {
     }
 
     private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
-        trouble(reply.trouble(), reply.about() == About.QUERY);
+        trouble(reply.trouble(), reply.about() == About.QUERY, reply.atMicros());
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
             if (watch != null) {
@@ -169,10 +169,11 @@ final class ReplyJudge {
         }
     }
 
-    void trouble(Trouble trouble, boolean query) {
+    void trouble(Trouble trouble, boolean query, long atMicros) {
         if (trouble == Trouble.RATE_LIMIT) {
             listener.count(RoutingEvent.RATE_LIMITED);
-            poller.scheduler.overLimit(query, poller.timing.usualRoundTripNs());
+            long ageNs = Math.max(0, poller.timing.venueMicros(time.nowNs()) - atMicros) * 1_000;
+            poller.scheduler.overLimit(query, ageNs, poller.timing.usualRoundTripNs());
         } else if (trouble == Trouble.HALTED) {
             poller.health.halted();
         }

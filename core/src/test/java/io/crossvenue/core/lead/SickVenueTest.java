@@ -204,6 +204,20 @@ class SickVenueTest {
     }
 
     @Test
+    void refusalsThatAreReportedLateDoNotKeepOrdersFromAVenueThatHasRecovered() {
+        long refusedMicros = shard.a.now();
+        refuseForRate();
+        shard.waitMillis(2_000);
+
+        for (int late = 0; late < 10; late++) {
+            shard.waitMillis(50);
+            shard.a.says(new VenueReport.Unclear("none", refusedMicros, About.CANCEL, Trouble.RATE_LIMIT));
+        }
+
+        assertThat(childrenSentOf(50)).isEqualTo(50);
+    }
+
+    @Test
     void queriesDoNotPileUpAtAVenueThatHasStoppedReading() {
         childrenSentOf(200);
         shard.waitMillis(200);
