@@ -27,9 +27,6 @@ public interface StateMachine {
         return "";
     }
 
-    /** An operator accepts the loss of whatever {@link #waitingFor} says that no replica has. */
-    default void acceptLoss() {}
-
     /** This replica is about to be asked to lead. It may not come to that. */
     default void mayLeadSoon() {}
 

@@ -84,8 +84,7 @@ final class ClusterCalls {
                 "Operator {} vouches for recovering without what router {} had",
                 call.trader().name(),
                 gone);
-        local.vouchWithout(gone);
-        return HttpAnswer.empty(202).now();
+return local.vouchWithout(gone).thenApply(done -> HttpAnswer.empty(202));
     }
 
     CompletableFuture<HttpAnswer> isolate(HttpCall call) {

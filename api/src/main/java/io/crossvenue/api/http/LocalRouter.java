@@ -54,7 +54,8 @@ public interface LocalRouter {
 
     void handOver();
 
-    void vouchWithout(int router);
+    /** If it accepts a loss of finished orders, the result waits until the desk has stopped trading. */
+    CompletableFuture<Void> vouchWithout(int router);
 
     /** Begins to cancel all of the desk's children from this router, in an operator's name. */
     CompletableFuture<PullReport> pull(String operator);

@@ -190,8 +190,9 @@ final class TestServer implements LocalRouter, AutoCloseable {
     public void handOver() {}
 
     @Override
-    public void vouchWithout(int router) {
+    public CompletableFuture<Void> vouchWithout(int router) {
         vouchedWithout.add(router);
+return CompletableFuture.completedFuture(null);
     }
 
     @Override

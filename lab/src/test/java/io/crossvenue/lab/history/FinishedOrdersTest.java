@@ -1,5 +1,8 @@
 package io.crossvenue.lab.history;
 
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.OrderIds;
+import org.junit.jupiter.params.provider.CsvSource;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -166,6 +169,30 @@ class FinishedOrdersTest {
                 .contains(Refusal.Kind.FORGOTTEN)
                 .isSubsetOf(Refusal.Kind.FORGOTTEN, Refusal.Kind.UNAVAILABLE);
         assertThat(routers.childrenAtVenue()).isEqualTo(41);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, true", "1, false", "3, true", "3, false"})
+    void noChildLeavesOnceALossIsAccepted(int shards, boolean atLeader) {
+        routers = Routers.sharded(1, shards);
+        trade(40);
+        routers.rest("open");
+        int shard = OrderIds.shardOfContract("C0", shards);
+        for (Routers.Node node : routers.nodes) {
+            node.host.kill();
+            node.machine.start().disk().delete(Path.of("/data/shard-" + shard + "/archive"));
+            node.start();
+        }
+        routers.runFor(5_000);
+        int leader = routers.ask(front -> front.health(shard)).leader();
+        Routers.Node vouched = routers.nodes.get(atLeader ? leader : (leader + 1) % 3);
+
+        routers.result(vouched.router.vouchWithout(vouched.id));
+        routers.offerAt("0.01");
+        routers.runFor(3_000);
+
+        assertThat(routers.childrenAtVenue()).isEqualTo(41);
+        assertThat(routers.order("open").stop()).isEqualTo(Stop.KILL_SWITCH);
     }
 
     /** That replica's disk is slow to store them, so the others hear that no archive has them. */

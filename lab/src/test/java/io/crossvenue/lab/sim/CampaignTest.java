@@ -24,6 +24,7 @@ class CampaignTest {
      * <ul>
      *   <li>{@code TOO_MANY_DISKS_LOST}: Seeds stay within what the promises cover. See
      *       {@code RecoveryTest.twoEmptyDisksOfThreeWaitForTheOperator}.
+     *   <li>{@code GAP_REFILLED}: It follows an accepted loss. See {@code UnequalGapsTest}.
      *   <li>{@code LOSS_ACCEPTED}: It needs a majority of the archives lost, and an operator who vouches. See
      *       {@code FinishedOrdersTest.withEveryArchiveLostNoRouterIsReady…}.
      *   <li>{@code SELF_TRADE}: The router does not trade into its own resting orders. See
@@ -44,6 +45,7 @@ class CampaignTest {
      */
     private static final List<String> RARER = List.of(
             "ArchiveEvent.COPY_INTERRUPTED",
+            "ArchiveEvent.GAP_REFILLED",
             "ArchiveEvent.LOSS_ACCEPTED",
             "ReplicationEvent.LOG_BACKED_UP",
             "ReplicationEvent.OLD_GENERATION_REFUSED",

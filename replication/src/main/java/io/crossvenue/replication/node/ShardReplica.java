@@ -282,9 +282,6 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (recovery != null) {
             recovery.vouchWithout(router);
         }
-        if (router == group.self()) {
-            machine.acceptLoss();
-        }
     }
 
     @Override

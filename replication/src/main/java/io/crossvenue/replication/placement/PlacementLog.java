@@ -156,11 +156,6 @@ public final class PlacementLog implements StateMachine {
     }
 
     @Override
-    public void acceptLoss() {
-        machine.acceptLoss();
-    }
-
-    @Override
     public void mayLeadSoon() {
         machine.mayLeadSoon();
     }

@@ -45,8 +45,8 @@ public interface Archive {
     @Nullable
     Gap gap(long evictedThrough);
 
-    /** Goes on without the orders of a gap that no replica can fill. Any other gap is left to be filled. */
-    void acceptLoss();
+    /** Goes on without the orders of a gap that no replica can fill. Returns false if there is no such gap. */
+    boolean acceptLoss();
 
     /** Where the last gap ends whose loss was accepted, here or on a replica in reach; 0 if there is none. */
     long lostThrough();

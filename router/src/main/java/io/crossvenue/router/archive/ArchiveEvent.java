@@ -10,5 +10,6 @@ public enum ArchiveEvent {
     ORDERS_REMOVED,
     DAMAGED_STORE_SET_ASIDE,
     LOSS_ACCEPTED,
+    GAP_REFILLED,
     STORE_REWOUND
 }

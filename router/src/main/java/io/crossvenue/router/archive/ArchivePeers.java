@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class ArchivePeers {
     private final Map<Integer, Fellow> byRouter = new HashMap<>();
     private final List<Link> askers = new ArrayList<>();
+    private final int self;
     private final Listener listener;
     private ArchiveMessage.Standing own;
     private List<Fellow> archivePeers = List.of();
@@ -34,16 +35,16 @@ final class ArchivePeers {
         void lost(Link link);
     }
 
-    ArchivePeers(ArchiveMessage.Standing own, Listener listener) {
+    ArchivePeers(int self, ArchiveMessage.Standing own, Listener listener) {
+this.self = self;
         this.own = own;
         this.listener = listener;
     }
 
     /** Asking and answering need no Raft, so that replicas which are all recovering can still fill each other. */
-    void connect(Loop loop, Peers peers, Membership membership, int shard) {
+    void connect(Loop loop, Peers peers, int shard) {
         String service = "archive-" + shard;
         peers.serve(service, loop, Asker::new);
-        int self = membership.self();
         peers.placement()
                 .follow(
                         loop,
@@ -94,6 +95,19 @@ final class ArchivePeers {
     boolean allOthersHave(long through) {
         return !archivePeers.isEmpty()
                 && archivePeers.stream().allMatch(archivePeer -> archivePeer.standing.synced() >= through);
+    }
+
+    /**
+     * Whether to give this archive up, and copy one that has the orders of its last gap: a slow replica's log can bring orders
+     * that the others have already called lost. Archives take turns by router, and each waits until all the others have synced
+     * what it has, so a majority goes on holding every order that it held.
+     */
+    boolean mayRefillGap() {
+        long lost = own.lostThrough();
+        return lost > 0
+                && allOthersHave(Math.max(lost, own.synced()))
+                && archivePeers.stream().anyMatch(peer -> peer.standing.lostThrough() < lost && peer.standing.wholeAfter() < lost)
+                && archivePeers.stream().noneMatch(peer -> peer.router < self && peer.standing.lostThrough() >= lost);
     }
 
     boolean hearsMajority() {

@@ -308,13 +308,14 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                 batch.add(new PackedOrder(order, aged.order()), position.clockMillis() - aged.millis());
             }
         }
+        boolean entersGap = position.through() < page.lostThrough();
         write(
                 batch,
                 position.skippedThrough(
                                 Math.min(page.through(), page.wholeAfter()),
                                 page.highestRemoved(),
                                 page.removedDeadlineMicros())
-                        .knowingOfLoss(Math.min(page.through(), page.lostThrough()))
+                        .knowingOfLoss(entersGap ? Math.min(page.through(), page.lostThrough()) : 0)
                         .storedThrough(page.through()));
     }
 

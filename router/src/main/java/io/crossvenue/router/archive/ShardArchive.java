@@ -104,10 +104,10 @@ public final class ShardArchive implements Archive {
         held = workers.position().through();
         durable = held;
         checked = workers.countedThrough() == 0;
-        archivePeers = new ArchivePeers(standing(), listener);
+        archivePeers = new ArchivePeers(membership.self(), standing(), listener);
         lossHeard = lostThrough();
         copier = new Copier(host, loop, archivePeers, salvage, this::advance);
-        archivePeers.connect(loop, peers, membership, shard);
+        archivePeers.connect(loop, peers, shard);
         retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
         loop.execute(() -> {
             retention.start();
@@ -201,9 +201,11 @@ public final class ShardArchive implements Archive {
     }
 
     @Override
-    public void acceptLoss() {
+    public boolean acceptLoss() {
         Gap gap = gap(copyThrough);
-        if (gap != null && gap.isLoss() && !rewinding) {
+        if (gap == null || !gap.isLoss() || rewinding) {
+return false;
+}
             long through = Math.min(copyThrough, archivePeers.gapEndAfter(held));
             LOG.error("Shard {} goes on without the finished orders with versions {} to {}", shard, held + 1, through);
             host.count(ArchiveEvent.LOSS_ACCEPTED);
@@ -211,7 +213,7 @@ public final class ShardArchive implements Archive {
             noteLoss();
             checked = true;
             write(into -> into.acceptLoss(through), this::announce);
-        }
+        return true;
     }
 
     @Override
@@ -295,6 +297,11 @@ public final class ShardArchive implements Archive {
         }
         if (discardDue) {
             discardDue = false;
+            rewind(0);
+        } else if (checked && held >= copyThrough && archivePeers.mayRefillGap()) {
+            LOG.warn("Shard {}: a peer has finished orders that were given up for lost, so all are copied again", shard);
+            host.count(ArchiveEvent.GAP_REFILLED);
+            leaveToPeers(held);
             rewind(0);
         } else if (held < copyThrough) {
             copier.ask(new ArchiveMessage.WantOrders(held, copyThrough, workers.countedThrough(), checked));

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -202,8 +203,17 @@ public final class Router {
         eachReplica(Replica::handOver);
     }
 
-    public void vouchWithout(int router) {
+    /**
+     * The operator's word that a router, or what was on its disk, is gone for good. Naming this router accepts the loss of
+     * whatever no disk holds. If finished orders are among that, the result waits until the desk has stopped trading.
+     */
+    public CompletableFuture<Void> vouchWithout(int router) {
         replication.vouchWithout(router);
+        CompletableFuture<List<Integer>> losers = router == context.settings().membership().self()
+                ? askEach(held.values().stream(), each -> each.shard != null && each.shard.acceptLoss() ? List.of(each.number) : List.<Integer>of())
+                        .thenApply(answers -> answers.stream().flatMap(List::stream).toList())
+                : CompletableFuture.completedFuture(List.of());
+        return losers.thenComposeAsync(shards -> LossStop.await(context, control, shards), control);
     }
 
     /**
@@ -223,20 +233,20 @@ public final class Router {
 
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
         int self = context.settings().membership().self();
-        List<CompletableFuture<Front.ReplicaView>> views = held.values().stream()
-                .filter(each -> placement().replicasOf(each.number).contains(self))
-                .map(each -> CompletableFuture.supplyAsync(
-                        () -> new Front.ReplicaView(
-                                each.number,
-                                self,
-                                each.shard == null
-                                        ? replication.unidentifiedStatus()
-                                        : each.shard.replica().status(),
-                                each.shard == null ? VenueContact.NONE : each.shard.venueContact()),
-                        each.loop))
-                .toList();
-        return CompletableFuture.allOf(views.toArray(CompletableFuture[]::new))
-                .thenApply(none -> views.stream().map(CompletableFuture::join).toList());
+        return askEach(
+                held.values().stream().filter(each -> placement().replicasOf(each.number).contains(self)),
+                each -> new Front.ReplicaView(
+                        each.number,
+                        self,
+                        each.shard == null ? replication.unidentifiedStatus() : each.shard.replica().status(),
+                        each.shard == null ? VenueContact.NONE : each.shard.venueContact()));
+    }
+
+    /** Asks each shard on its own thread. */
+    private static <T> CompletableFuture<List<T>> askEach(Stream<HeldShard> shards, Function<HeldShard, T> question) {
+        List<CompletableFuture<T>> answers = shards.map(each -> CompletableFuture.supplyAsync(() -> question.apply(each), each.loop)).toList();
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
+                .thenApply(none -> answers.stream().map(CompletableFuture::join).toList());
     }
 
     /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */

@@ -53,9 +53,6 @@ class UnequalGapsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It has the only copy of those orders, and archives take no order below their end",
-            withExceptions = MultipleFailuresError.class)
     void aReplicaThatLoadsItsLogAfterTheLossKeepsTheSameOrdersAsTheOthers() {
         cluster.nodes.forEach(node -> node.add(range(1, 5)));
         cluster.runFor(1);
@@ -71,7 +68,30 @@ class UnequalGapsTest {
                 .map(node -> node.<List<Order>>read(orders -> orders.after(0, 100)))
                 .toList();
         assertThat(kept).allMatch(range(1, 30)::containsAll).allMatch(orders -> orders.containsAll(range(16, 30)));
-        assertSoftly(promise -> promise.assertThat(kept).containsOnly(kept.get(0)));
+        assertThat(kept).containsOnly(kept.get(0));
+    }
+
+    @Test
+    void archivesAreRefilledOneAtATimeAndOnceWhileOrdersGoOnFinishing() {
+        cluster.nodes.forEach(node -> node.add(range(1, 5)));
+        cluster.runFor(1);
+        cluster.nodes.forEach(Archives.Node::restart);
+        cluster.nodes.subList(0, 2).forEach(node -> node.replayed(5_000, range(5_001, 9_000)));
+        cluster.nodes.get(1).run(Archive::acceptLoss);
+        cluster.runFor(5);
+        cluster.nodes.get(2).restored(5);
+        cluster.nodes.get(2).add(range(6, 9_000));
+
+        for (int next = 9_001; next <= 10_000; next++) {
+            List<Order> finished = range(next, next);
+            cluster.nodes.forEach(node -> node.add(finished));
+            cluster.world.runFor(Duration.ofMillis(10));
+            assertThat(cluster.nodes).filteredOn(node -> node.archive.storedThrough() >= version(9_000)).hasSizeGreaterThan(1);
+        }
+
+        assertThat(cluster.count(ArchiveEvent.GAP_REFILLED)).isEqualTo(2);
+        cluster.runFor(5);
+        cluster.nodes.forEach(node -> node.assertHas(1, 10_000));
     }
 
     private void restore(int firstLogEndsAt) {

@@ -136,8 +136,8 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     @Override
-    public void vouchWithout(int gone) {
-        router.vouchWithout(gone);
+    public CompletableFuture<Void> vouchWithout(int gone) {
+        return router.vouchWithout(gone);
     }
 
     @Override

@@ -228,12 +228,13 @@ public final class Shard implements StateMachine {
                 : termStart.waitingFor();
     }
 
-    @Override
-    public void acceptLoss() {
-        archive.acceptLoss();
+    /** Goes on without the finished orders that no replica has. Returns whether there were any. */
+    public boolean acceptLoss() {
+        boolean accepted = archive.acceptLoss();
         if (service != null) {
             service.history.archiveLost(archive.lostThrough());
         }
+        return accepted;
     }
 
     @Override
