@@ -37,7 +37,7 @@ public final class RouterConfig {
         this.file = YamlFile.read(path, ClusterFile.class);
         this.path = path.toAbsolutePath().normalize();
         checkHostsUnderTls();
-        venues().forEach((name, venue) -> endpoint(name, venue, null));
+        venues().forEach((name, venue) -> endpoint(name, venue, null, null));
     }
 
     public static RouterConfig read(Path path) {
@@ -166,7 +166,7 @@ public final class RouterConfig {
             Tls tls = venue.secured(file.tls())
                     ? readable(new Tls(authority, own.certificate(), own.key(), false))
                     : null;
-            venues.add(endpoint(name, venue, tls));
+            venues.add(endpoint(name, venue, tls, venue.passwordFile() == null ? null : password(resolve(venue.passwordFile()))));
         });
         return new RouterSettings(
                 membership,
@@ -182,10 +182,18 @@ public final class RouterConfig {
                 Batching.DEFAULT);
     }
 
+    private static String password(Path file) {
+        String password = Text.read(file).strip();
+        if (!password.matches("[ -~]{1,256}")) {
+            throw new IllegalArgumentException(file + " must hold only a password: one line of 1 to 256 ASCII characters");
+        }
+        return password;
+    }
+
     /** Refuses what the venue's adapter cannot work with. */
-    private RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls) {
+    private RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls, @Nullable String password) {
         try {
-            return venue.endpoint(name, adapters, venue.jar() == null ? null : resolve(venue.jar()), tls);
+            return venue.endpoint(name, adapters, venue.jar() == null ? null : resolve(venue.jar()), tls, password);
         } catch (Refusal | IllegalArgumentException e) {
             throw new IllegalArgumentException(path + ": venues." + name + ": " + e.getMessage(), e);
         }

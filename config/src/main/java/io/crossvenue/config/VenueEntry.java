@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param tls by default, on unless both addresses are loopback
  * @param authority the certificate that signed the venue's; by default the cluster's own
  * @param jar where the adapter is, unless it is built in
+ * @param passwordFile holds the password of its logons. The cluster's file does not, because clients read that too.
  */
 public record VenueEntry(
         @Nullable Address orders,
@@ -38,7 +39,8 @@ public record VenueEntry(
         @Nullable String adapter,
         @Nullable String jar,
         @Nullable Map<String, String> settings,
-        @Nullable String logonName) {
+        @Nullable String logonName,
+ @Nullable String passwordFile) {
     private static final String DEFAULT_ADAPTER = "fix";
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
@@ -88,9 +90,9 @@ public record VenueEntry(
 
     /** Loads the adapter, and refuses terms that it does not guarantee. */
     RouterSettings.VenueEndpoint endpoint(
-            String name, Adapters adapters, @Nullable Path jarFile, @Nullable Tls secured) {
+            String name, Adapters adapters, @Nullable Path jarFile, @Nullable Tls secured, @Nullable String password) {
         VenueAdapter loaded = adapters.load(Objects.requireNonNullElse(adapter, DEFAULT_ADAPTER), jarFile);
-        VenueAddress address = new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings));
+        VenueAddress address = new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings), password);
         loaded.check(address);
         VenueTerms terms = terms(name);
         loaded.guarantees().require(terms.finality());

@@ -90,6 +90,19 @@ class RouterConfigTest {
     }
 
     @Test
+    void onlyARouterReadsAVenuesPasswordAndNeverShowsIt() throws IOException {
+        RouterConfig config = read(LOCAL.replace("finality:", "passwordFile: alder.password\n    finality:"));
+        assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("alder.password does not exist");
+
+        Files.writeString(folder.resolve("alder.password"), "two\nsecrets\n");
+        assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("must hold only a password").hasMessageNotContaining("secrets");
+
+        Files.writeString(folder.resolve("alder.password"), "\uFEFFopen sesame\r\n");
+        assertThat(config.settings(0).venues().get(0).address().password()).isEqualTo("open sesame");
+        assertThat(config.settings(0).venues().toString()).doesNotContain("sesame");
+    }
+
+    @Test
     void aShortFileGivesSafeSettings() throws IOException {
         RouterConfig config = read(LOCAL);
         RouterSettings settings = config.settings(config.self(1));

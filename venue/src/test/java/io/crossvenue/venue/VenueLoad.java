@@ -82,8 +82,7 @@ public final class VenueLoad {
                         loop::wallMicros,
                         venue.fixAddress(),
                         "S" + shard,
-                        "alder",
-                        new Timer()))));
+                        "alder", null, new Timer()))));
         loop.schedule(2_000_000_000L, () -> {
             startNs = loop.nowNs();
             send(0);

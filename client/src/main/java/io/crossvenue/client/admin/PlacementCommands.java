@@ -55,7 +55,10 @@ final class PlacementCommands {
                 }
             }
             show(placement, PlacementCommands::tables);
+            done();
         }
+
+        void done() {}
     }
 
     @Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.")
@@ -109,6 +112,12 @@ final class PlacementCommands {
         @Override
         ObjectNode request() {
             return body().put("retire", router);
+        }
+
+        @Override
+        void done() {
+            err().println("Now stop router " + router + " and change the desk's password at each venue, so that no backup of it can trade.");
+            err().flush();
         }
     }
 

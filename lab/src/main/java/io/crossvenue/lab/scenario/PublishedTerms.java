@@ -28,8 +28,7 @@ public final class PublishedTerms {
                 JSON.convertValue(venue.selfTrade(), String.class),
                 null,
                 null,
-                null,
-                null);
+                null, null, null);
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

@@ -1,5 +1,6 @@
 package io.crossvenue.venuefix.orders;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
@@ -39,8 +40,12 @@ public final class Dialect {
         return new FixSettings("FIXT.1.1", 6, 400, 256, 4 << 20, logonTimeoutMs, patienceBeats);
     }
 
-    public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId) {
-        beginLogon(fix, senderCompId, targetCompId).send();
+    public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId, @Nullable String password) {
+        FixWriter out = beginLogon(fix, senderCompId, targetCompId);
+        if (password != null) {
+            out.text(Tag.PASSWORD, password);
+        }
+        out.send();
     }
 
     /** A venue's Logon names the optional requests that it takes: mass status, corrections and perhaps reductions. A step of 0 takes no expiry. */

@@ -1,5 +1,6 @@
 package io.crossvenue.venuefix.orders;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
@@ -16,6 +17,7 @@ public final class OrderClient {
     private final LongSupplier clockMicros;
     private final String senderCompId;
     private final String targetCompId;
+    private final @Nullable String password;
     private final Listener listener;
     private final FixConnection fix;
     private final MassStatusCodec massStatus = new MassStatusCodec();
@@ -26,7 +28,8 @@ public final class OrderClient {
     private long expiryStepMicros;
 
     private OrderClient(
-            Loop loop, LongSupplier clockMicros, String senderCompId, String targetCompId, Listener listener) {
+            Loop loop, LongSupplier clockMicros, String senderCompId, String targetCompId, @Nullable String password, Listener listener) {
+this.password = password;
         this.clockMicros = clockMicros;
         this.senderCompId = senderCompId;
         this.targetCompId = targetCompId;
@@ -42,8 +45,9 @@ public final class OrderClient {
             Address address,
             String senderCompId,
             String targetCompId,
+@Nullable String password,
             Listener listener) {
-        OrderClient client = new OrderClient(loop, clockMicros, senderCompId, targetCompId, listener);
+        OrderClient client = new OrderClient(loop, clockMicros, senderCompId, targetCompId, password, listener);
         network.connect(loop, address, client.fix);
         return client;
     }
@@ -98,7 +102,7 @@ public final class OrderClient {
     private final class Inbound implements FixConnection.Listener {
         @Override
         public void opened() {
-            Dialect.sendLogon(fix, senderCompId, targetCompId);
+            Dialect.sendLogon(fix, senderCompId, targetCompId, password);
             fix.flush(); // A new leader's turns are long, and the answer can travel during this one.
         }
 

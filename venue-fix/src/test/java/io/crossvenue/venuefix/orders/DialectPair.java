@@ -25,7 +25,7 @@ final class DialectPair implements OrderClient.Listener {
 
     DialectPair() {
         Loop loop = world.machine("m").start().newLoop("fix");
-        session = OrderClient.connect(desk, loop, loop::wallMicros, new Address("m", 1), "S0", "alder", this);
+        session = OrderClient.connect(desk, loop, loop::wallMicros, new Address("m", 1), "S0", "alder", null, this);
         venueEnd = new FixConnection(loop, Dialect.settings(10_000, 60), loop::wallMicros, new VenueEnd());
         venue.handler = venueEnd;
         venueEnd.opened(venue);
@@ -86,7 +86,7 @@ final class DialectPair implements OrderClient.Listener {
             if (offersLists) {
                 Dialect.answerLogon(venueEnd, "alder", "S0", 0, false, false);
             } else {
-                Dialect.sendLogon(venueEnd, "alder", "S0");
+                Dialect.sendLogon(venueEnd, "alder", "S0", null);
             }
         }
 
