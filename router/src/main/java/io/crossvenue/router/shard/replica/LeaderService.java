@@ -62,7 +62,7 @@ final class LeaderService {
         deskWait = new DeskWait(context, term, committed);
 
         orders.addTo(handlers);
-        new DeskCalls(context, term, committed, desk, deskWait, confirmations).addTo(handlers);
+        new DeskHandler(context, term, committed, desk, deskWait, confirmations).addTo(handlers);
         new SessionCalls(context, term, confirmations).addTo(handlers);
         new ShardCalls(context, term, committed, market, confirmations).addTo(handlers);
     }

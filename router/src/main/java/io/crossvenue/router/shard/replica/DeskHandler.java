@@ -13,7 +13,7 @@ import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
 
 /** Answers the calls that change the desk, or ask how far a shard's copy of it has come. */
-record DeskCalls(
+record DeskHandler(
         RouterContext context,
         LeaderTerm term,
         Ledger committed,
