@@ -166,7 +166,8 @@ public final class RouterConfig {
             Tls tls = venue.secured(file.tls())
                     ? readable(new Tls(authority, own.certificate(), own.key(), false))
                     : null;
-            venues.add(endpoint(name, venue, tls, venue.passwordFile() == null ? null : password(resolve(venue.passwordFile()))));
+            venues.add(endpoint(
+                    name, venue, tls, venue.passwordFile() == null ? null : password(resolve(venue.passwordFile()))));
         });
         return new RouterSettings(
                 membership,
@@ -185,13 +186,15 @@ public final class RouterConfig {
     private static String password(Path file) {
         String password = Text.read(file).strip();
         if (!password.matches("[ -~]{1,256}")) {
-            throw new IllegalArgumentException(file + " must hold only a password: one line of 1 to 256 ASCII characters");
+            throw new IllegalArgumentException(
+                    file + " must hold only a password: one line of 1 to 256 ASCII characters");
         }
         return password;
     }
 
     /** Refuses what the venue's adapter cannot work with. */
-    private RouterSettings.VenueEndpoint endpoint(String name, VenueEntry venue, @Nullable Tls tls, @Nullable String password) {
+    private RouterSettings.VenueEndpoint endpoint(
+            String name, VenueEntry venue, @Nullable Tls tls, @Nullable String password) {
         try {
             return venue.endpoint(name, adapters, venue.jar() == null ? null : resolve(venue.jar()), tls, password);
         } catch (Refusal | IllegalArgumentException e) {

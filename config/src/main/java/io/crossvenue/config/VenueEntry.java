@@ -40,7 +40,7 @@ public record VenueEntry(
         @Nullable String jar,
         @Nullable Map<String, String> settings,
         @Nullable String logonName,
- @Nullable String passwordFile) {
+        @Nullable String passwordFile) {
     private static final String DEFAULT_ADAPTER = "fix";
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
@@ -92,7 +92,8 @@ public record VenueEntry(
     RouterSettings.VenueEndpoint endpoint(
             String name, Adapters adapters, @Nullable Path jarFile, @Nullable Tls secured, @Nullable String password) {
         VenueAdapter loaded = adapters.load(Objects.requireNonNullElse(adapter, DEFAULT_ADAPTER), jarFile);
-        VenueAddress address = new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings), password);
+        VenueAddress address =
+                new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings), password);
         loaded.check(address);
         VenueTerms terms = terms(name);
         loaded.guarantees().require(terms.finality());

@@ -95,7 +95,9 @@ class RouterConfigTest {
         assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("alder.password does not exist");
 
         Files.writeString(folder.resolve("alder.password"), "two\nsecrets\n");
-        assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("must hold only a password").hasMessageNotContaining("secrets");
+        assertThatThrownBy(() -> config.settings(0))
+                .hasMessageContaining("must hold only a password")
+                .hasMessageNotContaining("secrets");
 
         Files.writeString(folder.resolve("alder.password"), "\uFEFFopen sesame\r\n");
         assertThat(config.settings(0).venues().get(0).address().password()).isEqualTo("open sesame");

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
  * @param password for logons, from the venue's {@code passwordFile}. It is null if there is none, and in {@code init}.
  */
 public record VenueAddress(
-        String name, @Nullable Address orders, @Nullable Address feed, Map<String, String> settings, @Nullable String password) {
+        String name,
+        @Nullable Address orders,
+        @Nullable Address feed,
+        Map<String, String> settings,
+        @Nullable String password) {
     public VenueAddress(String name, @Nullable Address orders, @Nullable Address feed, Map<String, String> settings) {
         this(name, orders, feed, settings, null);
     }

@@ -32,7 +32,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 Objects.requireNonNull(venue.address().orders()),
                 senderCompId,
                 venue.address().name(),
-venue.address().password(),
+                venue.address().password(),
                 this);
     }
 

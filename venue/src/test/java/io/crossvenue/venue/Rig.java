@@ -53,7 +53,14 @@ final class Rig {
                 this,
                 loop,
                 listener -> OrderClient.connect(
-                        customers.network(null), loop, loop::wallMicros, config.fix(), session, "alder", null, listener));
+                        customers.network(null),
+                        loop,
+                        loop::wallMicros,
+                        config.fix(),
+                        session,
+                        "alder",
+                        null,
+                        listener));
         world.runUntil(() -> desk.loggedOnMicros != 0 || desk.closed != null, Duration.ofSeconds(5));
         return desk;
     }

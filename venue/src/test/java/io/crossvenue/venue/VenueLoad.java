@@ -82,7 +82,9 @@ public final class VenueLoad {
                         loop::wallMicros,
                         venue.fixAddress(),
                         "S" + shard,
-                        "alder", null, new Timer()))));
+                        "alder",
+                        null,
+                        new Timer()))));
         loop.schedule(2_000_000_000L, () -> {
             startNs = loop.nowNs();
             send(0);

@@ -192,7 +192,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     @Override
     public CompletableFuture<Void> vouchWithout(int router) {
         vouchedWithout.add(router);
-return CompletableFuture.completedFuture(null);
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

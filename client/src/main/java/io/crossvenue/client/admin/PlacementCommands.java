@@ -116,7 +116,8 @@ final class PlacementCommands {
 
         @Override
         void done() {
-            err().println("Now stop router " + router + " and change the desk's password at each venue, so that no backup of it can trade.");
+            err().println("Now stop router " + router
+                    + " and change the desk's password at each venue, so that no backup of it can trade.");
             err().flush();
         }
     }

@@ -28,7 +28,9 @@ public final class PublishedTerms {
                 JSON.convertValue(venue.selfTrade(), String.class),
                 null,
                 null,
-                null, null, null);
+                null,
+                null,
+                null);
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

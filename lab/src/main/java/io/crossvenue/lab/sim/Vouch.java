@@ -100,7 +100,7 @@ final class Vouch {
             SimRouter asked = rebooted.get(random.nextInt(rebooted.size()));
             ifWaitingFor(asked, "router " + gone + " at ", running -> {
                 tell(Happening.VOUCHED, "at " + asked.machine() + ", without " + dead.machine());
-                running.router.vouchWithout(gone);
+                var unused = running.router.vouchWithout(gone);
                 checker.vouched(world.countOf(RouterEvent.HISTORY_LOST));
                 if (!vouched) {
                     vouched = true;

@@ -110,7 +110,7 @@ class BustTest {
         archives.forEach(FolderBackup::restoreAndStart);
         routers.runFor(5_000);
 
-        routers.nodes.get(0).router.vouchWithout(0);
+        var unused = routers.nodes.get(0).router.vouchWithout(0);
         routers.awaitReady();
         routers.runFor(5_000);
 

@@ -1,8 +1,5 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.core.order.Stop;
-import io.crossvenue.core.order.OrderIds;
-import org.junit.jupiter.params.provider.CsvSource;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -14,9 +11,11 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.RouterEvent;
@@ -33,6 +32,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order that has left memory is still the same order, whoever is asked and whatever happened to the disks. */
@@ -109,7 +109,7 @@ class FinishedOrdersTest {
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
                 .hasMessageContaining(rebooted ? "no leader" : "archive of finished orders is behind");
 
-        routers.nodes.get(1).router.vouchWithout(1);
+        var unused = routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
         assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
@@ -132,7 +132,7 @@ class FinishedOrdersTest {
         loseEveryArchive();
         Terms late = buy(1).with(OrderOptions.NONE.withEnterByMicros(routers.world.wallMicros() + 1_000_000));
         routers.runFor(5_000);
-        routers.nodes.get(1).router.vouchWithout(1);
+        var unused = routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
         routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
 
@@ -153,7 +153,7 @@ class FinishedOrdersTest {
         routers.runFor(5_000);
         Routers.Node leader = routers.leader();
         Routers.Node vouched = routers.follower();
-        vouched.router.vouchWithout(vouched.id);
+        var unused = vouched.router.vouchWithout(vouched.id);
         routers.partition(vouched);
         routers.runFor(cutMillis);
         routers.world.healAll();
@@ -173,7 +173,7 @@ class FinishedOrdersTest {
 
     @ParameterizedTest
     @CsvSource({"1, true", "1, false", "3, true", "3, false"})
-    void noChildLeavesOnceALossIsAccepted(int shards, boolean atLeader) {
+    void everyShardHasStoppedWhenAnAcceptedLossIsAnswered(int shards, boolean atLeader) {
         routers = Routers.sharded(1, shards);
         trade(40);
         routers.rest("open");
@@ -188,16 +188,19 @@ class FinishedOrdersTest {
         Routers.Node vouched = routers.nodes.get(atLeader ? leader : (leader + 1) % 3);
 
         routers.result(vouched.router.vouchWithout(vouched.id));
-        routers.offerAt("0.01");
-        routers.runFor(3_000);
 
-        assertThat(routers.childrenAtVenue()).isEqualTo(41);
+        for (int each = 0; each < shards; each++) {
+            int asked = each;
+            assertThat(routers.ask(front -> front.health(asked)).kills()).contains(Kill.DESK);
+        }
+        routers.awaitReady();
         assertThat(routers.order("open").stop()).isEqualTo(Stop.KILL_SWITCH);
     }
 
-    /** That replica's disk is slow to store them, so the others hear that no archive has them. */
-    @Test
-    void ordersThatOnlyTheLeaderKeptThroughALossDoNotTradeAgainWithoutIt() {
+    /** That replica's disk is slow to store them, so the others hear that no archive has them. They copy them from it afterwards, unless one of them is down. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ordersThatOnlyTheLeaderKeptThroughALossDoNotTradeAgainWithoutIt(boolean oneIsDown) {
         routers = Routers.trading(1);
         Routers.Node keeper = routers.follower();
         keeper.archiveStalled = true;
@@ -210,8 +213,12 @@ class FinishedOrdersTest {
         }
         routers.runFor(1_000);
         Routers.Node vouched = routers.others(keeper).get(0);
-        vouched.router.vouchWithout(vouched.id);
+        var unused = vouched.router.vouchWithout(vouched.id);
         routers.runFor(100);
+        Routers.Node third = routers.others(keeper).get(1);
+        if (oneIsDown) {
+            third.host.kill();
+        }
         keeper.releaseArchive();
         routers.awaitReady();
         assertThat(routers.leader()).isSameAs(keeper);
@@ -219,11 +226,25 @@ class FinishedOrdersTest {
         routers.runFor(2_000);
         routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
 
+        String id = routers.result(keeper.send(front -> front.order(Routers.ANN, new OrderRef.ByKey(key("o1")))))
+                .id();
+
         keeper.host.kill();
+        if (oneIsDown) {
+            third.start();
+        }
         routers.awaitReady();
 
-        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
-                .hasMessageContaining("which the cluster has lost");
+        if (oneIsDown) {
+            assertThatThrownBy(() -> routers.ask(front -> front.submit(key("o1"), buy(1))))
+                    .hasMessageContaining("which the cluster has lost");
+        } else {
+            assertThat(routers.ask(front -> front.submit(key("o1"), buy(1)))
+                            .order()
+                            .id())
+                    .isEqualTo(id);
+        }
+        assertThat(routers.childrenAtVenue()).isEqualTo(20);
     }
 
     /** The lists go back a minute less than orders are kept, and an order's deadline can be half that time ahead. */
@@ -236,7 +257,7 @@ class FinishedOrdersTest {
         routers.runFor(75_000);
         loseEveryArchive();
         routers.runFor(5_000);
-        routers.nodes.get(1).router.vouchWithout(1);
+        var unused = routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
 
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("due"), due)))

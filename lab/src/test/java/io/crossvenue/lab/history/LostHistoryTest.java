@@ -57,7 +57,7 @@ class LostHistoryTest {
         survivor.start();
         routers.nodes.get(2).start();
         routers.runFor(2_000);
-        survivor.router.vouchWithout(1);
+        var unused = survivor.router.vouchWithout(1);
         routers.awaitReady();
 
         assertNextIsNewAndArchived(forgotten);
@@ -153,7 +153,7 @@ class LostHistoryTest {
             node.start();
         }
         routers.runFor(5_000);
-        routers.nodes.get(1).router.vouchWithout(1);
+        var unused = routers.nodes.get(1).router.vouchWithout(1);
         routers.awaitReady();
         acceptTheLoss();
 

@@ -15,7 +15,14 @@ final class Stranger implements OrderClient.Listener {
     private Stranger(Routers routers, Host host, Loop loop, List<Request> requests) {
         this.requests = requests;
         session = OrderClient.connect(
-                host.network(null), loop, loop::wallMicros, routers.venue.fixAddress(), "CROSSVENUE-0", "alder", null, this);
+                host.network(null),
+                loop,
+                loop::wallMicros,
+                routers.venue.fixAddress(),
+                "CROSSVENUE-0",
+                "alder",
+                null,
+                this);
     }
 
     /** Stays until it is thrown off. */

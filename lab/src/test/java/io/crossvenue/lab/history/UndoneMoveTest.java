@@ -33,7 +33,7 @@ class UndoneMoveTest {
             node.host.skewClock(0);
         }
         routers.runFor(2_000);
-        routers.nodes.get(0).router.vouchWithout(late.id);
+        var unused = routers.nodes.get(0).router.vouchWithout(late.id);
         routers.awaitReady();
         routers.ask(front -> front.change("ops", new DeskChange.SetKill(Kill.DESK, false)));
         Order since = routers.trade("since the restore", 7);

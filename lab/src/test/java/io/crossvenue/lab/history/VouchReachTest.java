@@ -47,7 +47,7 @@ class VouchReachTest {
     }
 
     private void vouchAt(Routers.Node node) {
-        node.router.vouchWithout(DEAD);
+        var unused = node.router.vouchWithout(DEAD);
         routers.runFor(10_000);
     }
 

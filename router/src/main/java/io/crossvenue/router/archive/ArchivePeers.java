@@ -1,7 +1,6 @@
 package io.crossvenue.router.archive;
 
 import io.crossvenue.platform.Loop;
-import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.peer.Link;
 import io.crossvenue.replication.peer.Peers;
@@ -36,7 +35,7 @@ final class ArchivePeers {
     }
 
     ArchivePeers(int self, ArchiveMessage.Standing own, Listener listener) {
-this.self = self;
+        this.self = self;
         this.own = own;
         this.listener = listener;
     }
@@ -106,7 +105,8 @@ this.self = self;
         long lost = own.lostThrough();
         return lost > 0
                 && allOthersHave(Math.max(lost, own.synced()))
-                && archivePeers.stream().anyMatch(peer -> peer.standing.lostThrough() < lost && peer.standing.wholeAfter() < lost)
+                && archivePeers.stream()
+                        .anyMatch(peer -> peer.standing.lostThrough() < lost && peer.standing.wholeAfter() < lost)
                 && archivePeers.stream().noneMatch(peer -> peer.router < self && peer.standing.lostThrough() >= lost);
     }
 

@@ -204,15 +204,15 @@ public final class ShardArchive implements Archive {
     public boolean acceptLoss() {
         Gap gap = gap(copyThrough);
         if (gap == null || !gap.isLoss() || rewinding) {
-return false;
-}
-            long through = Math.min(copyThrough, archivePeers.gapEndAfter(held));
-            LOG.error("Shard {} goes on without the finished orders with versions {} to {}", shard, held + 1, through);
-            host.count(ArchiveEvent.LOSS_ACCEPTED);
-            acceptedLossThrough = through;
-            noteLoss();
-            checked = true;
-            write(into -> into.acceptLoss(through), this::announce);
+            return false;
+        }
+        long through = Math.min(copyThrough, archivePeers.gapEndAfter(held));
+        LOG.error("Shard {} goes on without the finished orders with versions {} to {}", shard, held + 1, through);
+        host.count(ArchiveEvent.LOSS_ACCEPTED);
+        acceptedLossThrough = through;
+        noteLoss();
+        checked = true;
+        write(into -> into.acceptLoss(through), this::announce);
         return true;
     }
 
@@ -299,7 +299,8 @@ return false;
             discardDue = false;
             rewind(0);
         } else if (checked && held >= copyThrough && archivePeers.mayRefillGap()) {
-            LOG.warn("Shard {}: a peer has finished orders that were given up for lost, so all are copied again", shard);
+            LOG.warn(
+                    "Shard {}: a peer has finished orders that were given up for lost, so all are copied again", shard);
             host.count(ArchiveEvent.GAP_REFILLED);
             leaveToPeers(held);
             rewind(0);

@@ -209,10 +209,16 @@ public final class Router {
      */
     public CompletableFuture<Void> vouchWithout(int router) {
         replication.vouchWithout(router);
-        CompletableFuture<List<Integer>> losers = router == context.settings().membership().self()
-                ? askEach(held.values().stream(), each -> each.shard != null && each.shard.acceptLoss() ? List.of(each.number) : List.<Integer>of())
-                        .thenApply(answers -> answers.stream().flatMap(List::stream).toList())
-                : CompletableFuture.completedFuture(List.of());
+        CompletableFuture<List<Integer>> losers =
+                router == context.settings().membership().self()
+                        ? askEach(
+                                        held.values().stream(),
+                                        each -> each.shard != null && each.shard.acceptLoss()
+                                                ? List.of(each.number)
+                                                : List.<Integer>of())
+                                .thenApply(answers ->
+                                        answers.stream().flatMap(List::stream).toList())
+                        : CompletableFuture.completedFuture(List.of());
         return losers.thenComposeAsync(shards -> LossStop.await(context, control, shards), control);
     }
 
@@ -234,17 +240,22 @@ public final class Router {
     public CompletableFuture<List<Front.ReplicaView>> localReplicas() {
         int self = context.settings().membership().self();
         return askEach(
-                held.values().stream().filter(each -> placement().replicasOf(each.number).contains(self)),
+                held.values().stream()
+                        .filter(each -> placement().replicasOf(each.number).contains(self)),
                 each -> new Front.ReplicaView(
                         each.number,
                         self,
-                        each.shard == null ? replication.unidentifiedStatus() : each.shard.replica().status(),
+                        each.shard == null
+                                ? replication.unidentifiedStatus()
+                                : each.shard.replica().status(),
                         each.shard == null ? VenueContact.NONE : each.shard.venueContact()));
     }
 
     /** Asks each shard on its own thread. */
     private static <T> CompletableFuture<List<T>> askEach(Stream<HeldShard> shards, Function<HeldShard, T> question) {
-        List<CompletableFuture<T>> answers = shards.map(each -> CompletableFuture.supplyAsync(() -> question.apply(each), each.loop)).toList();
+        List<CompletableFuture<T>> answers = shards.map(
+                        each -> CompletableFuture.supplyAsync(() -> question.apply(each), each.loop))
+                .toList();
         return CompletableFuture.allOf(answers.toArray(CompletableFuture[]::new))
                 .thenApply(none -> answers.stream().map(CompletableFuture::join).toList());
     }

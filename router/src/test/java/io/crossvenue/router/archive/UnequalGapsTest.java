@@ -3,7 +3,6 @@ package io.crossvenue.router.archive;
 import static io.crossvenue.router.archive.Finished.range;
 import static io.crossvenue.router.archive.Finished.version;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.order.Order;
 import java.time.Duration;
@@ -12,8 +11,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Every archive ends at order 5. The replicas' snapshots have evicted the first 10, 15 and 20, and their logs have the rest. */
 class UnequalGapsTest {
@@ -86,7 +83,9 @@ class UnequalGapsTest {
             List<Order> finished = range(next, next);
             cluster.nodes.forEach(node -> node.add(finished));
             cluster.world.runFor(Duration.ofMillis(10));
-            assertThat(cluster.nodes).filteredOn(node -> node.archive.storedThrough() >= version(9_000)).hasSizeGreaterThan(1);
+            assertThat(cluster.nodes)
+                    .filteredOn(node -> node.archive.storedThrough() >= version(9_000))
+                    .hasSizeGreaterThan(1);
         }
 
         assertThat(cluster.count(ArchiveEvent.GAP_REFILLED)).isEqualTo(2);

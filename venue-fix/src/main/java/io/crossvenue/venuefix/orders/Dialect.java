@@ -1,6 +1,5 @@
 package io.crossvenue.venuefix.orders;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
@@ -10,6 +9,7 @@ import io.crossvenue.fix.MalformedException;
 import io.crossvenue.fix.Tag;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What both ends of a venue's order session agree on: FIX 5.0 SP2 over FIXT.1.1. */
 public final class Dialect {
@@ -40,7 +40,8 @@ public final class Dialect {
         return new FixSettings("FIXT.1.1", 6, 400, 256, 4 << 20, logonTimeoutMs, patienceBeats);
     }
 
-    public static void sendLogon(FixConnection fix, String senderCompId, String targetCompId, @Nullable String password) {
+    public static void sendLogon(
+            FixConnection fix, String senderCompId, String targetCompId, @Nullable String password) {
         FixWriter out = beginLogon(fix, senderCompId, targetCompId);
         if (password != null) {
             out.text(Tag.PASSWORD, password);

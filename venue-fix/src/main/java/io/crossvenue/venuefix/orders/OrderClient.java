@@ -1,6 +1,5 @@
 package io.crossvenue.venuefix.orders;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
@@ -9,6 +8,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connects to a venue's FIX port and logs on. It never reconnects, and never sends anything twice. */
 public final class OrderClient {
@@ -28,8 +28,13 @@ public final class OrderClient {
     private long expiryStepMicros;
 
     private OrderClient(
-            Loop loop, LongSupplier clockMicros, String senderCompId, String targetCompId, @Nullable String password, Listener listener) {
-this.password = password;
+            Loop loop,
+            LongSupplier clockMicros,
+            String senderCompId,
+            String targetCompId,
+            @Nullable String password,
+            Listener listener) {
+        this.password = password;
         this.clockMicros = clockMicros;
         this.senderCompId = senderCompId;
         this.targetCompId = targetCompId;
@@ -45,7 +50,7 @@ this.password = password;
             Address address,
             String senderCompId,
             String targetCompId,
-@Nullable String password,
+            @Nullable String password,
             Listener listener) {
         OrderClient client = new OrderClient(loop, clockMicros, senderCompId, targetCompId, password, listener);
         network.connect(loop, address, client.fix);
