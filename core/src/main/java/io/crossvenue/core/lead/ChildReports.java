@@ -104,6 +104,8 @@ final class ChildReports implements Gateway.Listener {
             routing.ends.ended(order.number(), after, when);
         } else if (before.state() == ChildState.PENDING && after.state() != ChildState.PENDING) {
             routing.effects.acknowledged(order, after, when);
+        } else if (!before.settled() && after.settled() && !after.intent().resting()) {
+            routing.effects.fillsKnown(proposals.order(number), after, when);
         } else if (before.settled() && !after.settled()) {
             liquidity.gateway(venue).inherit(order, after);
         }

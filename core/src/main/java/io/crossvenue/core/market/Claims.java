@@ -48,7 +48,7 @@ final class Claims {
         /** Every order doubts it once the feed has reached this time, since the feed may then show its effect. */
         long doubtedFromMicros;
 
-        long untilMicros;
+        long untilMicros = NEVER;
         boolean ended;
 
         /** The same owner's claim before this one. */
@@ -123,12 +123,14 @@ final class Claims {
         own(owner, new Claim(totals(taker), Kind.UNSHOWN, taker.cost(price), size, null, ALWAYS));
     }
 
-    /** It may be said only once of an owner's claims. */
+    /** A later call replaces the end that an earlier one gave. */
     void arrives(String owner, long fromMicros, long byMicros) {
         for (Claim claim = byOwner.get(owner); claim != null; claim = claim.earlier) {
-            claim.doubtedFromMicros = Math.min(claim.doubtedFromMicros, fromMicros);
-            claim.totals.doubtable.add(claim);
-            endAt(claim, byMicros);
+            if (!claim.ended) {
+                claim.doubtedFromMicros = Math.min(claim.doubtedFromMicros, fromMicros);
+                claim.totals.doubtable.add(claim);
+                endAt(claim, byMicros);
+            }
         }
     }
 
@@ -204,6 +206,9 @@ final class Claims {
     }
 
     private void endAt(Claim claim, long venueMicros) {
+        if (claim.untilMicros != NEVER) {
+            ending.remove(claim);
+        }
         claim.untilMicros = venueMicros;
         ending.add(claim);
     }

@@ -242,6 +242,35 @@ class SharedLevelTest {
         assertThat(pricesOf(second)).containsExactly(5_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTakerWhoseEndOvertookItsFillIsNotSubtractedTwice(boolean fillHeard) {
+        shard.a.asks(5_000, 200);
+        shard.b.asks(5_100, 100);
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(2);
+        shard.a.reports(ChildState.FILLED, 100);
+        if (fillHeard) {
+            shard.a.reports(ChildState.WORKING, 100, ScriptedVenue.fill("x", 100));
+        }
+        shard.a.asks(5_000, 100);
+        shard.a.feedCatchesUp();
+
+        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_000);
+    }
+
+    @Test
+    void aFillThatComesAfterItsChildsEndLeavesNothingInDoubt() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(2);
+        shard.a.reports(ChildState.FILLED, 100);
+        shard.a.reports(ChildState.WORKING, 100, ScriptedVenue.fill("x", 100));
+
+        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_100);
+    }
+
     @Test
     void aPartlyFilledColleagueHidesOnlyWhatIsLeftOfIt() {
         shard.submit(on("A", terms(Side.SELL, 1_000, 5_000, TimeInForce.GTC)));

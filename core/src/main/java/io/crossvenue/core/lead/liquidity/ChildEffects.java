@@ -87,8 +87,9 @@ public final class ChildEffects {
         if (ours.resting()) {
             leftBook(book, ours, child, when);
         } else if (child.itemised() == child.filled()) {
-            book.release(child.id());
-            markFills(book, order, child, when);
+            fillsKnown(order, child, when);
+        } else {
+            book.arrives(child.id(), when.venueMicros(), when.venueMicros());
         }
         if (!ours.resting() && child.state() == ChildState.CANCELLED) {
             book.markGone(ours.side(), ours.price(), when);
@@ -96,6 +97,13 @@ public final class ChildEffects {
         liquidity.closed(order, child);
         liquidity.restingSizes.ended(order, child);
         sweep.childEnded(book, liquidity.feed(child.venue()));
+    }
+
+    /** All the fills of a taker that has ended are known, so they take the place of its claims. Its end may have come first. */
+    public void fillsKnown(Order order, Child taker, Moment when) {
+        OwnBook book = bookOf(order, taker);
+        book.release(taker.id());
+        markFills(book, order, taker, when);
     }
 
     private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
