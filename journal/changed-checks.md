@@ -183,7 +183,7 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 | `EmptiedMarketTest` | It waited a second after the restart. | Weaker, and mended: it also bids at once. |
 | `MoveTest`, restored retired routers | It allowed no leader at all. | Weaker, and mended: exactly one. |
 | `Simulation.trade` | Traffic waits for the desk to open. | Sound: a desk that never opens fails the seed. Seeds no longer show how long that takes with a sick venue. |
-| `OneShardAwayTest`'s power cut, and the restores in `MoveTest` | They need the last router, or a vouch. | Different by design. That [costs availability](bug-survivor-boots-late.md). |
+| `OneShardAwayTest`'s power cut, and the restores in `MoveTest` | They need the last router, or a vouch. | Different by design. That [costs availability](bugs/survivor-boots-late.md). |
 | `ManyFillsTest`, `LongLifeTest` | The bound on fills now depends on the heap. | As strict: the bound that remains has a test that is expected to fail. |
 | `FarVenueTest`, `SickVenueTest`, `StandingStateTest`, `VenueExpiryTest`, `ReportOrderTest`, `ChangeTest`, `DeskEditorTest`, `BaselineTest`, `UndoneMoveTest`, and the refusals of forgotten orders | Each held an answer that is now wrong, or a set-up that no fix could pass. | Different by design, and as exact. |
 | `DeskCsvEditTest`, `DeskHistoryTest`, `OwnOrdersTest`, `VenueAwayAtStartTest`, `RecoveryTest` | A wider rule, or more cases. | As strict, or stricter. |
@@ -197,7 +197,7 @@ Of its 45 spoiled records, 44 pass the earlier audit, and the other fails both. 
 - Three seconds of new orders and no cancel passed, if the orders were few or the venue had just come back.
 
 An `ioc` child that its venue has read and then holds is now excused, and rightly. These excuses may still hide what a router could do better:
-- On a `none` venue, a cancel that overtook its child excused any late fill. The router [now repeats that cancel](bug-cancel-overtakes-child.md), and the excuse is gone.
+- On a `none` venue, a cancel that overtook its child excused any late fill. The router [now repeats that cancel](bugs/cancel-overtakes-child.md), and the excuse is gone.
 - The router's own queries can make a venue short of them, which excuses a late end.
 - A venue near its message limit excuses a worse price, and so mostly hides a [known issue](stricter-audit.md#what-it-found).
 
@@ -215,7 +215,7 @@ A model-run reviewer who wrote none of the changes compared every test, draw and
 |---|---|---|
 | `price-passed-over` | It sought the worst fee among fills of up to 1,000, for 16. | Weaker: it hid a shortfall of the router. Both are mended: see below. |
 | `TraderHabits.repeatLater` | No late repeat goes once the retention is short. | Right. In seed 8200518 at 36cdf03d, both repeats came over 3.2 s after their orders had ended, with a retention of 1,988 ms. `ShortRetention` repeats only orders that have an `enterBy`. |
-| `MoveTest`, two histories | The added routers must now stop, where they had to stay ready. | Different by design, at a [cost](bug-added-routers-undo-a-restore.md). But it had lost the case of a restored side that took no order, and bounded the entries only from below. Both are mended. |
+| `MoveTest`, two histories | The added routers must now stop, where they had to stay ready. | Different by design, at a [cost](bugs/added-routers-undo-a-restore.md). But it had lost the case of a restored side that took no order, and bounded the entries only from below. Both are mended. |
 | `DeskHistoryTest`, and `ForgottenKeysTest`, which is deleted | A wider mark replaces the reading of `first-desk`. | Different by design. It had lost the check that a held key of a forgotten upload is still taken, which is back. Only `DeskCsv` enforces the mark, so no test has a running cluster refuse such a key. |
 | `OwnOrdersTest`, a lost child | A taker passes it once its venue says "not found", unless the two could trade. | Different by design. Two older rows, with an empty level and no lag, are back. |
 | `StaleReadingsTest`, `SharedLevelTest`, a held order in `RefusedNameTest` | Each held a mechanism that is gone, or an answer that is now wrong. | Different by design, and as exact. |
@@ -229,7 +229,7 @@ On real processes, a venue bid 0.82 for 444, with a quadratic fee of 0.0695 roun
 Five sales of 19 or fewer with that limit then all filled, and so did the sale of 83 with a limit of 0.8094. The planner had long [taken a level whole or not at all](routing-tactics.md#nibbling).
 But the manual of 0.3.0 allowed that only where one contract would break the limit. A sentence that excused it came with the looser check.
 
-The router [now takes such bites](bug-level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f. At 48b7dae6 the sale of 83 filled whole, in one run.
+The router [now takes such bites](bugs/level-taken-whole-or-not-at-all.md), and the check is again exactly as it was at e9c4cf3f. At 48b7dae6 the sale of 83 filled whole, in one run.
 Bites of under 16 are a known issue, which the check does not see. `PlannerTest` then compared splits only for orders of up to 14, and so met no bite. It now does.
 
 ## The eighth review
@@ -241,7 +241,7 @@ Three had become weaker. The reviewer mended none, and the verdicts describe 892
 | `price-passed-over` | A lost child counts as filled if its venue's status lags past the order's time. | Right for seed 9300686, but weaker than it needs: see below. The move to `PriceExcuses` changed nothing. |
 | `OWN_SIZE` | A child that its venue was asked about and never read excuses one excess. | Weaker: see below. |
 | `RequestOrderTest`, a replayed cancel | It names an accepted ClOrdID, for a refused one. | Weaker: see below. |
-| The rest of `RefusedNameTest`, `ReusedNameTest` and `RequestOrderTest` | A refused ClOrdID serves only its own session, until its refusal is read. | Different by design, at a [cost](bug-refused-name-outlives-its-refusal.md), and as exact. Each refusal must be reason 0, never "unknown order". The six that were expected to fail keep their steps and assertions. |
+| The rest of `RefusedNameTest`, `ReusedNameTest` and `RequestOrderTest` | A refused ClOrdID serves only its own session, until its refusal is read. | Different by design, at a [cost](bugs/refused-name-outlives-its-refusal.md), and as exact. Each refusal must be reason 0, never "unknown order". The six that were expected to fail keep their steps and assertions. |
 | `CANCEL_HOLDS`, `KILL_SWITCH`, `AMENDMENT_HOLDS` | An order that is paused with the reason `expiry` counts as stopped. | Right. Its `expireAt` must have come, and a new child after a cancel still fails. |
 | `Restore.putBack` | Only a router that had an identity counts as knowing the one that returns. `SimRouter.knows` is unchanged. | Right, and as exact: that router must be ready if it is known, and must not be otherwise. As before, spares that learn the identity from it are not asked whether they are ready. |
 | `CancelLogTest` | An order that 0.1.0 was moving now ends. | Different by design: two tests wanted opposite ends for the same steps. The new one also checks the status and the reason. |
@@ -261,7 +261,7 @@ The excuse should need a venue that is not `ordered`, and the lag in force when 
 ### An unsent child that excuses any level
 The excuse takes its contract and side from the order's other children, so with none it fits them all. It has no bound on price, and none on size but the level's.
 The reviewer gave the clean record's query an id of no known order, moved the book to another contract, and showed all 30 of a level as the desk's. The promise held.
-The alarm that led to the change was [never shown to be false](bug-two-false-alarms-of-the-outside-check.md). The excuse should go, or be bound by the order's contract, side, limit and size in the client's record.
+The alarm that led to the change was [never shown to be false](bugs/two-false-alarms-of-the-outside-check.md). The excuse should go, or be bound by the order's contract, side, limit and size in the client's record.
 
 **Since:** the excuse is gone, and `OWN_SIZE` is again as it was at 90357bdf.
 
@@ -275,7 +275,7 @@ The old test's cancel used a refusal that had been read, so it had to change. Bu
 A cancel that gets reason 4, and is sent again as that asks, ends the same way. Both were shown once with the tests' fake cluster, and not on real processes. Both end the order at 90357bdf, or with an accepted ClOrdID.
 The bug's page lists this as a cost, but it breaks the promise that a replayed cancel takes effect. It needs a fix, or a known issue and a test that is expected to fail.
 
-**Since:** [the replay is fixed](bug-replayed-cancel-loses-its-name.md).
+**Since:** [the replay is fixed](bugs/replayed-cancel-loses-its-name.md).
 
 ### Seed 10010724: the record of faults is wrong
 This is from the seed's records and log, and the code. An erased old machine took router 2's number while its replacement had crashed, and left at 9.2 s. Shards 0 and 1 each had another replica that had lost power, so neither could go on without router 2.

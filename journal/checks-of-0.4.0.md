@@ -21,9 +21,9 @@ A model-run checker who wrote no fix ran each of the 26 plans on seeds 61001 to 
 |---|---|---|
 | `five` | One fill 0.27 s after its expiry | A cold start on saturated cores, at a venue that keeps no expiries |
 | `two-of-five-3` | One shard refused | The plan kills two of its three replicas |
-| `mass-expiry` | Children left a median of 8 s early | [Early withdrawal](bug-d6-early-withdrawal.md) |
-| `flood` | Refusals for 41 s after the flood, and a 503 and a 504 for amendments | [Clients that queue](bug-f7-floods-of-clients-that-queue.md), and saturated cores |
-| `move-archives` | Two children after a vouch | [Open](bug-children-just-after-an-accepted-loss.md) |
+| `mass-expiry` | Children left a median of 8 s early | [Early withdrawal](bugs/d6-early-withdrawal.md) |
+| `flood` | Refusals for 41 s after the flood, and a 503 and a 504 for amendments | [Clients that queue](bugs/f7-floods-of-clients-that-queue.md), and saturated cores |
+| `move-archives` | Two children after a vouch | [Open](bugs/children-just-after-an-accepted-loss.md) |
 
 After one plan, `up` took about 100 s to exit. It waited for two process ids that were not its children's, and had probably been used again.
 
@@ -41,11 +41,11 @@ After one plan, `up` took about 100 s to exit. It waited for two process ids tha
 
 | Seed | Check | Verdict |
 |---|---|---|
-| 11000110 | `fill-after-expiry` | [Fixed](bug-slow-clock-extends-time-to-work.md) |
-| 11000595, 11002230 | `late-final` | [Fixed](bug-one-stall-lengthens-deadlines.md) |
-| 11005715 | `fill-after-expiry` | [Fixed](bug-expiry-timer-after-slow-clocks.md) |
-| 11008460 | `price-passed-over` | [Open](bug-waiting-order-holds-its-whole-leg.md) |
-| 11009365 | `correction-missed` | [Open](bug-corrections-wait-behind-settlements.md) |
+| 11000110 | `fill-after-expiry` | [Fixed](bugs/slow-clock-extends-time-to-work.md) |
+| 11000595, 11002230 | `late-final` | [Fixed](bugs/one-stall-lengthens-deadlines.md) |
+| 11005715 | `fill-after-expiry` | [Fixed](bugs/expiry-timer-after-slow-clocks.md) |
+| 11008460 | `price-passed-over` | [Open](bugs/waiting-order-holds-its-whole-leg.md) |
+| 11009365 | `correction-missed` | [Open](bugs/corrections-wait-behind-settlements.md) |
 | 11007501 | `last-word-undone` | All three clocks were wrong, and the leader's was 282 s slow when it saved the later amendment. That was stored with the slow date, so a held-up one looked newer. Storing no date before the log's clock would narrow this. |
 | 11005270 | `not-recovered` | [The simulated operator stops too early](stricter-audit.md#one-in-which-the-simulated-operator-stops-too-early) |
 | 11006460 | `price-passed-over` | Probably the check: a child was stuck past its order's time on a venue whose status lags, and ended `rejected`. Only `lost` is excused. |

@@ -38,7 +38,7 @@ Two things went wrong on the way.
 Traders take turns in the leader's queue, and in a flood those who already have orders there share half of it. That is not enough at a front, where 1,800 traders
 have hardly one order each in flight. So a front scales its window by how much of the recent traffic a trader has had. It counts orders that were let through, since
 counting those offered would starve a busy trader altogether. With `one-flooder.yaml` on 4 cores, the flooder was refused 148,133 times and nobody else at all.
-That failed with hundreds of flooders, so orders [now count as they are sent](bug-f8-quiet-traders-in-a-flood.md).
+That failed with hundreds of flooders, so orders [now count as they are sent](bugs/f8-quiet-traders-in-a-flood.md).
 
 ## A backlog is not a flood
 
@@ -121,4 +121,4 @@ normal within 1 s with it (`repeatInFlood=false`: refusals 10 / 1,562, audit cle
 - Only a leader declares a flood. If API threads fill first, as they may with many shards, orders wait in sockets and no window narrows.
 - Refusals for the venues' message limits, the log and memory still fall on all traders alike.
 - A FIX order in doubt is repeated by its router until it is taken or stale, so a few enter seconds late.
-- Nothing bounds the orders in doubt of clients that never drop and give no `enterBy`. Each must be taken, so slower machines can still fail the audit. A saved, final refusal would be cheaper than an order. [A prototype of it](bug-f7-floods-of-clients-that-queue.md) ended the overload.
+- Nothing bounds the orders in doubt of clients that never drop and give no `enterBy`. Each must be taken, so slower machines can still fail the audit. A saved, final refusal would be cheaper than an order. [A prototype of it](bugs/f7-floods-of-clients-that-queue.md) ended the overload.

@@ -18,7 +18,7 @@ No cancel was sent, because the router cancels only resting children.
 |---|---|
 | Cancel unknown immediate children too. | The venue refuses a cancel for an order that it has not seen, and does not remember it. The check would pass, and the fill would still happen. |
 | Give the child a last time of entry, or shut out the old connection. | That is what `deadline` and `ordered` venues do. A `none` venue offers neither. |
-| Reset the old connection instead of closing it. | [Built later](bug-old-socket-delivers-a-child.md). It drops bytes that are still in the router's own kernel, but not those beyond it, so the case remains. |
+| Reset the old connection instead of closing it. | [Built later](bugs/old-socket-delivers-a-child.md). It drops bytes that are still in the router's own kernel, but not those beyond it, so the case remains. |
 | Correct the check. | Chosen. It took a missing cancel for neglect where no cancel could have worked. |
 
 The check counts the seconds in which the shard served that venue after the expiry. For an immediate child, the count now ends at the first query that
@@ -29,7 +29,7 @@ that left in time is excused. A delay in the router's own socket buffer still is
 
 ## What no router can prevent
 
-**A child that is held up on its way to a `none` venue.** Two measures narrow this: [the old socket is reset](bug-old-socket-delivers-a-child.md), and [a resting child's cancel is repeated](bug-cancel-overtakes-child.md).
+**A child that is held up on its way to a `none` venue.** Two measures narrow this: [the old socket is reset](bugs/old-socket-delivers-a-child.md), and [a resting child's cancel is repeated](bugs/cancel-overtakes-child.md).
 What remains is a child that is beyond the router's kernel, in a proxy or the venue's own queue, or whose cut heals before its session has timed out.
 
 - Only the venue can refuse it then. That takes a time in the child, a fence, or a memory of the cancel. A venue that keeps a taker's expiry is given one, and a `none` venue has neither of the others.
@@ -41,7 +41,7 @@ A shorter time-out for the session would drop more, but would also end sessions 
 
 **A resting child on a venue that keeps no expiries.** It trades until the venue has carried out a cancel. If the venue does not read, or the shard has no majority or no path, none can be carried out, for as long as that lasts.
 
-- Cancelling earlier by any margin only covers outages shorter than the margin, and the order does not rest meanwhile. The margin is 100 ms, and [more on a far venue](bug-far-venues-cancel-comes-late.md).
+- Cancelling earlier by any margin only covers outages shorter than the margin, and the order does not rest meanwhile. The margin is 100 ms, and [more on a far venue](bugs/far-venues-cancel-comes-late.md).
 - A minority could cancel by itself at the expiry. It would have to log on, which throws the real leader off its session, and would trust one clock. The venue's record would then hold a cancel that the log lacks, which is how lost history is noticed.
   `admin pull` does this on an operator's word. It still could not help while all routers or the venue's port are down.
 - A venue that cancels on disconnect stops such a child itself. That is the venue's setting.

@@ -13,10 +13,10 @@ Each argument gives two situations in which the routers see the same and should 
 Other limits have arguments of their own:
 
 - [Children that arrive late, and late fills where no expiry is kept](late-children.md)
-- [Early withdrawal from a mass expiry](bug-d6-early-withdrawal.md)
-- [Size behind a lost child, on a venue with no rule against self-trades](bug-lost-resting-child-hides-a-venue.md)
+- [Early withdrawal from a mass expiry](bugs/d6-early-withdrawal.md)
+- [Size behind a lost child, on a venue with no rule against self-trades](bugs/lost-resting-child-hides-a-venue.md)
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
-- [The repeat of a forgotten order that no venue names](bug-forgotten-order-trades-again.md)
-- [A ClOrdID that is reused before its refusal is known to be read](bug-refused-name-outlives-its-refusal.md)
-- [A pull that only a dead router knows of](bug-pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bug-pull-after-an-upgrade-from-0.1.0.md)
+- [The repeat of a forgotten order that no venue names](bugs/forgotten-order-trades-again.md)
+- [A ClOrdID that is reused before its refusal is known to be read](bugs/refused-name-outlives-its-refusal.md)
+- [A pull that only a dead router knows of](bugs/pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bugs/pull-after-an-upgrade-from-0.1.0.md)
 - [Cancels after a power cut, with a shard still down](desk-leads.md)

@@ -26,7 +26,7 @@ None was timed. Reading the chosen clock is one monotonic read and one compare-a
 ## The design
 
 Each router asks the others for their wall clocks five times a second, and keeps each as an offset from its own
-monotonic clock. A reading is old when it arrives, so it is a lower bound, and the best of the last three is used, [unless the agreed time fits the round trip](bug-slow-links-set-the-time-back.md). A
+monotonic clock. A reading is old when it arrives, so it is a lower bound, and the best of the last three is used, [unless the agreed time fits the round trip](bugs/slow-links-set-the-time-back.md). A
 shard's time is the highest that a majority of its replicas have reached. The core's `Time.wallMicros` returns that, so
 expiry, fees, numbers and revisions were all mended without a change to the ledger, and old entries replay as before. A
 new leader waits until it has heard a majority once.

@@ -1,7 +1,7 @@
 # Telling which history a log or an archive is from
 
 ## The problem
-After a restore there are two histories, and [logs](bug-a1-old-disk-after-restore.md) and [archives](bug-a2-archive-ahead-of-its-log.md) of both can meet. Only the chosen options were built.
+After a restore there are two histories, and [logs](bugs/a1-old-disk-after-restore.md) and [archives](bugs/a2-archive-ahead-of-its-log.md) of both can meet. Only the chosen options were built.
 
 ## Logs
 | Option | Why not, or why |

@@ -17,7 +17,7 @@ Only the chosen one was built.
 ## The design
 The placement is one value: the routers, and for each shard its routers by rank, its goal, and the epoch in which those routers last changed.
 Shard 0's log decides each version, by compare and set. Routers sync it to a file before they act on it, and pass it on over the presence links, so
-one that was away learns it from any other. It is also [decided again](bug-old-placement-after-restore.md) after a start that may have been a restore. A new shard would be one more item in the list.
+one that was away learns it from any other. It is also [decided again](bugs/old-placement-after-restore.md) after a start that may have been a restore. A new shard would be one more item in the list.
 
 The four commands only set goals. Shard 0's leader takes the steps, from reports that routers repeat while a shard moves. So a step needs no memory, and a command no client that stays.
 
@@ -43,7 +43,7 @@ vouched away. Both are set aside at a start, and a router that has had the shard
 
 **The archive** is copied before the step, up to what the replicas had synced 100 ms earlier. The recovery waits for the rest, as it always has. **The clock** of a shard follows its routers.
 
-Since then, a newcomer [inherits its vote](bug-a11-crash-during-a-move.md) where it can, and a step [needs only a majority](bug-a13-two-dead-routers.md). That removed most of the cost below.
+Since then, a newcomer [inherits its vote](bugs/a11-crash-during-a-move.md) where it can, and a step [needs only a majority](bugs/a13-two-dead-routers.md). That removed most of the cost below.
 
 ## What it costs
 From the step until the newcomer joins, the shard has used its allowance of one lost replica. Letting the newcomer inherit the leaver's folder would close most of that gap for

@@ -15,7 +15,7 @@ Each decision makes two splits: of the size that is certain, and of all that the
 | A new turn after colleagues have stepped aside | Built first. The order began to wait anew, the colleagues rested again, and they had to be asked twice. |
 
 `BestSplitTest` compares up to eight takers with a search of every split, on two venues with colleagues, late reports, overtaking, lagging feeds and slow or busy venues. The market is still, so the cost must be equal.
-0.3.0 missed on 25 of its 220 seeds. The first new version missed on 3 of 300 ([why](bug-e6-size-subtracted-twice.md)), and the next on none of 2,000.
+0.3.0 missed on 25 of its 220 seeds. The first new version missed on 3 of 300 ([why](bugs/e6-size-subtracted-twice.md)), and the next on none of 2,000.
 
 ## What it costs and gains
 Simulated, on seeds 9101 to 9106 (9101 to 9103 for `sick-venue`), with `--set cluster.routers=1 --set market.updatesPerSec=20000 --set warmupSec=5`, and 35 timed seconds of `desk-peak`.
@@ -80,10 +80,10 @@ And any reply ends a venue's silence, so twice in dogwood's stall over 100 waiti
 
 ## A lead that was not reproduced
 Once, on a crowded machine, 200 orders sent 1,150 at 1,000 displayed. 0.3.0 did that on purpose after a run of misses: a child asked for up to double its level. That is deleted, but we have not shown that it was the cause.
-Children can still exceed the displayed size if one takes over two usual round trips to arrive while its venue's feed runs on ([why](bug-e8-lost-child-hides-size.md)). The later ones miss, and no order overfills.
+Children can still exceed the displayed size if one takes over two usual round trips to arrive while its venue's feed runs on ([why](bugs/e8-lost-child-hides-size.md)). The later ones miss, and no order overfills.
 
 ## A waiting share's claim is not in doubt
 
 A stricter audit showed an `ioc` order that ended short while two earlier ones held a busy venue's size, and then filled elsewhere. They left only because another venue had become as cheap, which is a move of the market.
 On still books a waiting share always takes what it holds, so a later order that waited for it would gain nothing, and would stand up to 2 s behind every busy venue. That was not built. `BusyVenueTest` holds the later order to going on at once.
-An order with nothing else to take [now does wait](bug-waiting-share-hides-size.md).
+An order with nothing else to take [now does wait](bugs/waiting-share-hides-size.md).

@@ -39,7 +39,7 @@ that writing it ourselves would be a fair alternative.
 | Trap | Answer |
 |---|---|
 | It catches whatever a state machine or transport throws, and goes on. | Both only queue. The calls are made after it returns, so a failure halts the process. `StormTest` fails on any error that it logs. |
-| It also catches what its own handlers throw. | That [halts the process](bug-microraft-swallows-failures.md) too. |
+| It also catches what its own handlers throw. | That [halts the process](bugs/microraft-swallows-failures.md) too. |
 | A follower that lost entries is stuck for the rest of the term. | The leader forgets a follower's position whenever its link opens or closes. |
 | It steps back one entry for each round trip. | The follower says where its log ends, or else how far it is committed. |
 | It throws if elected with a full log. | Its ring has room for twice our limit on pending entries, plus what was restored. |

@@ -72,7 +72,7 @@ the gap. We kept claims.
 
 The first planner took whatever part of a level was admitted. Where a fee rounds down to nothing on one contract, that
 part is one contract, and orders ate levels in hundreds of children. A simulator seed and the console showed it on the
-same day. A level now counts whole or not at all, which halved `childrenPerParent` (3.64 to 1.92) and raised `fillShare`. Most bites were [later allowed](bug-level-taken-whole-or-not-at-all.md).
+same day. A level now counts whole or not at all, which halved `childrenPerParent` (3.64 to 1.92) and raised `fillShare`. Most bites were [later allowed](bugs/level-taken-whole-or-not-at-all.md).
 
 ## Not built
 

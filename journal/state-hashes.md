@@ -22,4 +22,4 @@ encoding, so a component that is added later is covered without anybody's rememb
 ## What it does not catch
 
 A bug that all replicas share; a difference for which there is no majority, which is only logged; and a wrong order that a replica archives
-[while it catches up](bug-wrong-order-between-two-hashes.md). A replica that is caught [gives up its archive](bug-diverged-replica-keeps-its-archive.md).
+[while it catches up](bugs/wrong-order-between-two-hashes.md). A replica that is caught [gives up its archive](bugs/diverged-replica-keeps-its-archive.md).

@@ -20,11 +20,11 @@ and asks no router who leads or whether it is ready. So any router's fault excus
 A real run has no such record, and a crowded machine stalls unseen. Counting from the clock there would fail runs at random, so only time in which the shard served other orders counts, and the best price is not judged.
 
 ## What it found
-- [A child's end on a venue whose clock differs](bug-shard-time-behind.md) was late by a link's delay.
-- [A cancel that overtook its child](bug-cancel-overtakes-child.md) was not repeated for seconds.
-- [A lost report](bug-first-query-after-a-slow-spell.md) was first asked about after 8 s.
-- A fill was booked at its corrected price, on a venue that lists corrections, after an answer that was older than the fill. That code was [replaced](bug-d7-price-before-its-fill.md) meanwhile.
-- [A waiting share's claim](bug-waiting-share-hides-size.md) made a later `ioc` order end without that size. The check excuses a venue near its limit, so it seldom showed this.
+- [A child's end on a venue whose clock differs](bugs/shard-time-behind.md) was late by a link's delay.
+- [A cancel that overtook its child](bugs/cancel-overtakes-child.md) was not repeated for seconds.
+- [A lost report](bugs/first-query-after-a-slow-spell.md) was first asked about after 8 s.
+- A fill was booked at its corrected price, on a venue that lists corrections, after an answer that was older than the fill. That code was [replaced](bugs/d7-price-before-its-fill.md) meanwhile.
+- [A waiting share's claim](bugs/waiting-share-hides-size.md) made a later `ioc` order end without that size. The check excuses a venue near its limit, so it seldom showed this.
 
 ## Where the first version was wrong
 Each of these was traced in a seed before the rule changed.
@@ -59,7 +59,7 @@ Of campaign seeds 8200001 to 8200900 at `36cdf03d`, 898 passed.
 | Seed | Violation | What the records show | Now |
 |---|---|---|---|
 | 8200518 | `repeat-not-recognised`, `orphan` | The simulator lowered the retention to 2 s, and a trader's repeat with no `enterBy` then came for an order that had ended over 3 s before. Such a repeat is a new order. | Traders send no late repeat once the retention is short. `ShortRetention` sends its own, and judges them by their age. |
-| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, and five children of 19 or fewer would have kept its limit. | The check was right, and [the router is mended](bug-level-taken-whole-or-not-at-all.md). |
+| 8200585 | `price-passed-over` | A sale at 0.82 had 0.0103 to spare, and five children of 19 or fewer would have kept its limit. | The check was right, and [the router is mended](bugs/level-taken-whole-or-not-at-all.md). |
 
 ## Two more
 
@@ -67,15 +67,15 @@ Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. The other two 
 
 | Seed | What the records show | Now |
 |---|---|---|
-| 9300573 | The order ended while an earlier order's second child was on its way, and that child failed too. | The check was right, and [the router is mended](bug-no-wait-for-a-second-try.md). |
+| 9300573 | The order ended while an earlier order's second child was on its way, and that child failed too. | The check was right, and [the router is mended](bugs/no-wait-for-a-second-try.md). |
 | 9300686 | An order of 1,000 ms sent 77 to the cheapest venue, which lost the child. That venue's status lags by 1,500 ms, so until then a lost child and a lost report of its fill look the same. To send the 77 elsewhere might have overfilled. | The check was wrong. Such a child now counts as filled at its own price, so the choice of its venue is still judged, and any other size left unfilled is still a loss. |
 
 ## Four in which the router was wrong
 
 | Seeds | Violation | Cause |
 |---|---|---|
-| 10007866 at `d32b1af9`, 11000595 and 11002230 at `6025e571` | `late-final` | [One stall lengthened the deadlines of later children](bug-one-stall-lengthens-deadlines.md). |
-| 11000110 at `6025e571` | `fill-after-expiry` | [One slow clock gave an inherited order more time](bug-slow-clock-extends-time-to-work.md). |
+| 10007866 at `d32b1af9`, 11000595 and 11002230 at `6025e571` | `late-final` | [One stall lengthened the deadlines of later children](bugs/one-stall-lengthens-deadlines.md). |
+| 11000110 at `6025e571` | `fill-after-expiry` | [One slow clock gave an inherited order more time](bugs/slow-clock-extends-time-to-work.md). |
 
 ## One in which the simulated operator stops too early
 

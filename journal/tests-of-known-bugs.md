@@ -11,7 +11,7 @@ An annotation of our own would have been shorter, but the modules share no test 
 **Checked.** Each test was seen to fail at its promise, and to pass with its trigger left out. With the mark on, those passes failed the build, and so did a broken set-up.
 
 **What they taught.** Retired routers that are restored with a file from before the growth elect a leader even while the new routers run. Those know the old addresses, so that case has a fix to try.
-And [many children's unheard fills](bug-mass-cancel-repeats-fills.md) can keep a session down. With 200 children of 500 fills, 12,000 of 100,000 had been read after five virtual minutes, and the session had dropped 364 times. That was not tried on real processes.
+And [many children's unheard fills](bugs/mass-cancel-repeats-fills.md) can keep a session down. With 200 children of 500 fills, 12,000 of 100,000 had been read after five virtual minutes, and the session had dropped 364 times. That was not tried on real processes.
 
 **With a model.** A flood whose clients queue and repeat can [fail the audit](floods.md) on real processes, and one run with everything on 5 cores did: 5,675 `late-final` and 1,027 `not-final`. That depends on the machine's speed.
-The simulator charges nothing for work: in `flood.yaml` with `orders.dropAfterMs=null`, a short warm-up and a quiet market, it turned down none of 311,869 orders. So its test runs [a model](bug-f7-floods-of-clients-that-queue.md).
+The simulator charges nothing for work: in `flood.yaml` with `orders.dropAfterMs=null`, a short warm-up and a quiet market, it turned down none of 311,869 orders. So its test runs [a model](bugs/f7-floods-of-clients-that-queue.md).

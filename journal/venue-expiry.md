@@ -98,5 +98,5 @@ Logging such cancels ahead of time would spare them the commit, but not a starve
 **A cancel behind newer children** (`desk-day`, seed 1). Cancels now go ahead of new children, and start 100 ms before the expiry. Even so, one run of that plan at c46defcc, on three cores where it asks for four, had a fill 0.32 s late on a venue that keeps no expiries.
 That venue and the one other that was examined read no order or cancel from 750 ms before the expiry until 250 ms after it, and the cancel came 1.07 s late. So the shard seems to have stood still, as above. Why is not known, and it was not repeated on quiet cores.
 
-**Fills 11 to 54 ms late on venues that keep expiries.** Those records are gone. The two possible causes were takers with no expiry, and rounding up. [Both are fixed](bug-d4-trades-after-expiry.md), except for a taker on a venue that cannot refuse a late one.
+**Fills 11 to 54 ms late on venues that keep expiries.** Those records are gone. The two possible causes were takers with no expiry, and rounding up. [Both are fixed](bugs/d4-trades-after-expiry.md), except for a taker on a venue that cannot refuse a late one.
 That is by reading: `mass-expiry-at-venues` was not run again for it.

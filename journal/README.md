@@ -1,0 +1,124 @@
+# Journal
+
+Each file records one design decision: the problem, the options that were tried with their numbers, what failed, and why one was chosen.
+A file describes the code as it was when it was written. [The manual](../README.md#documentation) describes it as it is.
+[`bugs/`](bugs) has a note for each bug that was found, with its cause and its fix.
+
+## Routing and prices
+
+- [The baseline](baseline.md)
+- [Time past the horizon](horizon.md)
+- [Resting orders keep their price and their place](keeping-place.md)
+- [Quotes that live all day](long-lived-quotes.md)
+- [The desk's own orders in the book](own-orders.md)
+- [Price before time](price-first.md)
+- [Fewer rounds, and what they cost in price](routing-tactics.md)
+- [Routing around a sick venue](sick-venues.md)
+- [Bounding stepping aside](stepping-aside-bounds.md)
+
+## Children and venues
+
+- [The adapter kit, and text from stock FIX engines](adapter-kit.md)
+- [Corrections, and what an operator's word may rest on](corrections.md)
+- [Children that arrive after their order's expiry](late-children.md)
+- [The name under which a cluster logs on](logon-name.md)
+- [One feed connection for a router](shared-feeds.md)
+- [Unknown children: ask early, never guess](unknown-children.md)
+- [A venue that is away when the cluster starts](venue-away-at-start.md)
+- [What may leave for a venue at once](venue-backlog.md)
+- [Leading from where the venues can be reached](venue-contact.md)
+- [Expiries at the venue](venue-expiry.md)
+- [The venue interface](venue-interface.md)
+- [Orders that outlast a venue's trouble](venue-trouble.md)
+- [What the venues cost a leader](venue-wire.md)
+
+## Replication and recovery
+
+- [Elections](elections.md)
+- [Noticing a silent leader](failure-detection.md)
+- [Planning ahead of the log](ledger-ahead.md)
+- [Syncing the log](log-sync.md)
+- [Whose clock decides](majority-clock.md)
+- [Recovering from a working majority](majority-recovery.md)
+- [Telling which history a log or an archive is from](one-history.md)
+- [Moving replicas while trading](placement.md)
+- [Coming back from a power cut of all](power-cut.md)
+- [The Raft library, and how much of it we use](raft-library.md)
+- [Readiness after a start, and a pull's cancels](ready-and-pulls.md)
+- [Reconciling after random faults](reconciling-after-faults.md)
+- [Leads about recovery, and what became of them](recovery-leads.md)
+- [Recovering a replica that may have forgotten](recovery.md)
+- [The venues as a second witness](second-witness.md)
+- [A successor that is ready](standby.md)
+- [Comparing replicas' states](state-hashes.md)
+- [After a start with no witness, the desk waits for every venue](waiting-for-every-venue.md)
+
+## Storage
+
+- [The archive at 20,000 orders a second](archive-batches.md)
+- [Holes in the archive](archive-holes.md)
+- [Encoding log entries and calls](encoding.md)
+- [Where finished orders go](finished-orders.md)
+- [Going back to 0.3.0 forgets this release's children](going-back-to-an-earlier-release.md)
+- [The ledger's table of orders](order-table.md)
+
+## The desk
+
+- [Forks and bounds of the desk](desk-forks.md)
+- [Leads about the desk's controls that changed no code](desk-leads.md)
+- [Edits to the desk](edits.md)
+- [Reading what people write](reading-input.md)
+- [Kills and revocations without shard 0](stops-without-shard-0.md)
+
+## HTTP, FIX, the command line and the console
+
+- [The slowest door](command-start.md)
+- [Room for operators](connection-room.md)
+- [What a person sees is what is sent](console-input.md)
+- [Dating changes](dating-changes.md)
+- [How the command line dates a change](dating-commands.md)
+- [One story for each FIX report](fix-reports.md)
+- [Continuing a stock FIX engine's session on any router](fix-sessions.md)
+- [The HTTP API: slow readers, large uploads and long exports](http-api.md)
+- [Reads and streams from a router's own replica](own-replica-reads.md)
+- [The traders' FIX port](trader-fix.md)
+
+## Speed and overload
+
+- [What an order costs the API threads](api-cost.md)
+- [Batching that follows the load](batching.md)
+- [The collector, and allocation](collector-and-allocation.md)
+- [Compiling, and the class archive](compiling.md)
+- [What the fixes since 0.3.0 cost](cost-of-correctness.md)
+- [Laying data out for the collector](data-layout.md)
+- [Figures of 0.3.0](figures-of-0.3.0.md)
+- [Floods that fed themselves](floods.md)
+- [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
+- [Mass expiries, kill switches and floods of fills](large-jobs.md)
+- [The rival: a PostgreSQL outbox](outbox.md)
+- [Overload](overload.md)
+- [What the leader spends on planning](planning-cost.md)
+- [The router's own time, and ten desks](router-time.md)
+- [Scale-out and long histories](scale-out.md)
+- [Work that grew with the standing book](standing-book.md)
+- [The whole order path's rate](throughput.md)
+- [One time budget for a thread's large jobs](time-budget.md)
+- [A storm of TLS handshakes](tls-handshakes.md)
+- [Cold routers](warm-up.md)
+
+## Tests, checks and the lab
+
+- [What we assume of libraries and of FIX](assumptions.md)
+- [Checks that changed with release 0.3.0](changed-checks.md)
+- [The checks of 0.4.0](checks-of-0.4.0.md)
+- [Checking the promises from outside](fault-checks.md)
+- [A lab that does not hide the routers](lab-cost.md)
+- [Wrong answers that no router can prevent](limits-with-no-fix.md)
+- [The load client and the audit](load-and-audit.md)
+- [One word for each meaning, and one home for each subject](names-and-homes.md)
+- [Does a test fail when a safety rule is removed?](safety-rules.md)
+- [Keeping the venue out of the measurement](simulated-venue.md)
+- [What the simulator did not draw](simulator-draws.md)
+- [The simulator](simulator.md)
+- [An audit as strict as the promises](stricter-audit.md)
+- [Tests of known bugs](tests-of-known-bugs.md)
