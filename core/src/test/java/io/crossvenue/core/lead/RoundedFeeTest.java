@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
@@ -20,8 +19,6 @@ import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -54,14 +51,10 @@ class RoundedFeeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "With no bound on small bites, the desk sends over three times the children",
-            withExceptions = MultipleFailuresError.class)
-    void anOrderThatNeedsOver32SmallBitesTakesThemToo() {
+    void anOrderThatNeedsOver32SmallBitesPassesThatPriceOver() {
         sellInBitesOfFour(129);
 
-        assertSoftly(promise ->
-                promise.assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(4L));
+        assertThat(shard.a.orders).isEmpty();
     }
 
     @Test

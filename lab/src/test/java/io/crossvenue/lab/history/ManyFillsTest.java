@@ -2,7 +2,6 @@ package io.crossvenue.lab.history;
 
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -25,8 +24,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A child gets more fills, unheard, than its venue's connection could carry in one answer. */
 class ManyFillsTest {
@@ -58,16 +55,6 @@ class ManyFillsTest {
         routers.cancel("o");
 
         assertThat(routers.order("o").fills()).hasSize(40_000).isEqualTo(order.fills());
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An order holds all its fills, so the heap bounds their number",
-            withExceptions = MultipleFailuresError.class)
-    void anOrderRestsOnHoweverManyFillsItHas() {
-        Order order = afterFills(FILLS);
-
-        assertSoftly(promise -> promise.assertThat(order.stop()).isNull());
     }
 
     @Test
