@@ -23,6 +23,9 @@
       <validValue name="OPEN" description="The book is now empty, and the symbol trades.">2</validValue>
       <validValue name="CLOSED" description="The book is now empty, for good.">3</validValue>
       <validValue name="UNLISTED" description="The venue does not trade the symbol.">4</validValue>
+      <validValue name="FRACTIONAL_BID" description="As BID, with the size in hundredths of a contract.">5</validValue>
+      <validValue name="FRACTIONAL_ASK" description="As ASK, with the size in hundredths of a contract.">6</validValue>
+      <validValue name="RESOLVED" description="The price is what YES pays. It follows CLOSED, and a later one corrects it.">7</validValue>
     </enum>
     <composite name="Rates" description="One contract at price p costs quadratic * p * (1 - p) + notional * p + flat, each in millionths.">
       <type name="quadratic" primitiveType="int32"/>
@@ -49,12 +52,12 @@
       <field name="key" id="5" type="int32"/>
       <field name="kind" id="6" type="EntryKind"/>
       <field name="price" id="7" type="uint16" description="In ten-thousandths of a dollar."/>
-      <field name="size" id="8" type="int64" description="The level's new total; 0 removes it."/>
+      <field name="size" id="8" type="int64" description="The level's new total, in contracts; 0 removes it."/>
     </group>
     <group name="terms" id="10" sinceVersion="1" description="With a symbol's snapshot, and whenever they change.">
       <field name="key" id="11" type="int32"/>
       <field name="tick" id="12" type="uint16" description="In ten-thousandths of a dollar."/>
-      <field name="minSize" id="13" type="int64" description="The least size of an order that is to rest."/>
+      <field name="minSize" id="13" type="int64" description="The least size of an order that is to rest, in contracts."/>
       <field name="taker" id="14" type="Rates"/>
       <field name="maker" id="15" type="Rates"/>
       <field name="roundTo" id="16" type="int32" description="In millionths of a dollar; 0 if the venue's usual fee applies."/>

@@ -69,6 +69,11 @@ final class BinaryFeedSession implements FeedSession, FeedClient.Listener {
     }
 
     @Override
+    public void resolved(int key, int payout) {
+        router.resolved(key, payout);
+    }
+
+    @Override
     public void halted(boolean halted) {
         router.halted(halted);
     }

@@ -7,6 +7,7 @@ import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuefix.feed.FeedSender;
 import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +61,7 @@ public final class FixStandIn implements StandInVenue {
         private void requote(int key) {
             changes++;
             for (int depth = 1; depth <= LEVELS; depth++) {
-                long size = (changes + depth) % 7 * 120L;
+                long size = (changes + depth) % 7 * 120L * Quantities.ONE;
                 level(key, true, MID_PRICE - depth * CENT, size);
                 level(key, false, MID_PRICE + depth * CENT, size);
             }

@@ -119,7 +119,7 @@ final class Replies {
 
     private static boolean rejectsForGood(Reply.Reason reason) {
         return switch (reason) {
-            case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE, WOULD_TAKE -> true;
+            case REFUSED, RATE_LIMIT, HALTED, CLOSED, TOO_LATE, INVALID, SELF_TRADE, WOULD_TAKE, NO_FUNDS -> true;
             case NONE, UNKNOWN_ORDER, DUPLICATE, UNAVAILABLE, REQUESTED, EXPIRED, UNRECOGNISED -> false;
         };
     }

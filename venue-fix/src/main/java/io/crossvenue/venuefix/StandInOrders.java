@@ -6,6 +6,7 @@ import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuefix.orders.Dialect;
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Reply.State;
@@ -100,7 +101,7 @@ final class StandInOrders {
             long size = child.order.size();
             report(child, State.WORKING, null);
             if (fate % 4 == 1) {
-                fill(child, size / 2);
+                fill(child, size / Quantities.ONE / 2 * Quantities.ONE);
             }
             if (child.order.immediate() && fate < 2) {
                 report(child, State.CANCELLED, null);

@@ -28,7 +28,8 @@ class RepliesTest {
             Reason.TOO_LATE,
             Reason.INVALID,
             Reason.SELF_TRADE,
-            Reason.WOULD_TAKE);
+            Reason.WOULD_TAKE,
+            Reason.NO_FUNDS);
 
     @ParameterizedTest
     @EnumSource
@@ -66,14 +67,14 @@ class RepliesTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"-1, 0", "0, 0", "50, -1"})
+    @CsvSource({"-1, 0", "0, 0", "5000, -1"})
     void aReductionWithAnImpossibleSizeIsNotConfirmed(long size, long filled) {
         assertThat(Replies.read(new Reply.Reduced("c1", 5, size, filled)))
                 .isEqualTo(new VenueReport.Unclear("c1", 5, About.CANCEL, Trouble.NONE));
     }
 
     @ParameterizedTest
-    @CsvSource({"-1, 50, false", "50, -1, false", "50, 50, true"})
+    @CsvSource({"-1, 5000, false", "5000, -1, false", "5000, 5000, true"})
     void oneImpossibleSizeOfAListedChildIsNotHiddenByTheOther(long filled, long left, boolean sound) {
         Reply.Listed order = new Reply.Listed("c1", "C", true, State.WORKING, filled, left, Reason.NONE);
 

@@ -5,6 +5,7 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.config.Faults;
@@ -29,10 +30,12 @@ import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.InForce;
 import io.crossvenue.venuefix.feed.Trading;
 import io.crossvenue.venuefix.orders.Reply;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One simulated venue, on real or virtual time. Construct it outside any loop. After that, call everything but the
@@ -44,6 +47,7 @@ public final class Venue {
 
     private final Context context;
     private final FinishedChildren finished;
+    private final Account account = new Account();
     private final Recorder recorder;
     private final Feed feed;
     private final StandingPrices standingPrices;
@@ -63,7 +67,7 @@ public final class Venue {
         Path record = config.record();
         Disk.File file = host.disk().open(record);
         finished = new FinishedChildren(host.disk(), record.resolveSibling(record.getFileName() + ".index"));
-        RecordReplay earlier = new RecordReplay(context, file, finished);
+        RecordReplay earlier = new RecordReplay(context, file, finished, account);
         recorder = new Recorder(loop(), config.name(), file);
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
@@ -73,7 +77,7 @@ public final class Venue {
         makers = new Makers(context, feed.books(), fair, this::matcher);
         Sessions sessions = new Sessions(context);
         ReplyPath replies = new ReplyPath(context, sessions, recorder);
-        engine = new Engine(context, feed.books(), makers, recorder, finished, replies::unasked);
+        engine = new Engine(context, feed.books(), makers, recorder, finished, account, replies::unasked);
         gateway = new OrderGateway(context, sessions, engine, recorder, replies);
         market = new MarketDriver(context, fair, makers, matcher(), feed);
         givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
@@ -114,6 +118,7 @@ public final class Venue {
 
     public void setSettings(SettingsChange change) {
         context.inForce().change(change);
+        setCash(change.cash());
         recordState();
     }
 
@@ -122,6 +127,13 @@ public final class Venue {
             market.jump(jump);
         } else if (event instanceof VenueEvent.Close close) {
             closeContract(contract(close.contract()));
+        } else if (event instanceof VenueEvent.Resolve resolve) {
+            resolve(
+                    contract(resolve.contract()),
+                    resolve.payout().movePointRight(4).intValueExact());
+        } else if (event instanceof VenueEvent.SetSettings settings) {
+            begin(event, this::obey);
+            setCash(settings.set().cash());
         } else if (event instanceof VenueEvent.SetListing listing) {
             setListing(contract(listing.contract()), listing.set());
             recordState();
@@ -160,7 +172,8 @@ public final class Venue {
                 recorder.count("cancel"),
                 recorder.count("query"),
                 engine.openCount(),
-                gateway.connectionCount());
+                gateway.connectionCount(),
+                account.cash());
     }
 
     /** Brings the record up to date, for a reader that will not wait. */
@@ -182,6 +195,10 @@ public final class Venue {
                 .mapToInt(context::contract)
                 .filter(contract -> contract >= 0)
                 .forEach(feed.books()::markClosed);
+        earlier.payouts().forEach(feed::resolved);
+        if (account.cash() == null) {
+            setCash(context.config().venue().cash());
+        }
         engine.resume(earlier);
         market.wake();
         feed.start();
@@ -244,6 +261,23 @@ public final class Venue {
             makers.leave(contract);
             feed.books().markClosed(contract);
             feed.closed(contract);
+        }
+    }
+
+    private void resolve(int contract, int payout) {
+        closeContract(contract);
+        if (feed.books().trading(contract) == Trading.CLOSED) {
+            long paidMicros = account.resolve(contract, payout);
+            recorder.resolved(context.config().contractName(contract), payout, account.netYes(contract), paidMicros);
+            recorder.flush(); // The feed must not announce a result that a restart would forget.
+            feed.resolved(contract, payout);
+        }
+    }
+
+    private void setCash(@Nullable BigDecimal dollars) {
+        if (dollars != null) {
+            account.setCash(dollars);
+            recorder.cashSet(dollars);
         }
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuefix.orders.OrderClient;
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Request;
 import java.util.ArrayList;
@@ -38,11 +39,11 @@ final class DeskConnection implements OrderClient.Listener {
     }
 
     DeskConnection take(String id, int cents, long size) {
-        return send(new Request.NewOrder(id, "C0", true, cents * 100, size, true, 0));
+        return send(new Request.NewOrder(id, "C0", true, cents * 100, size * Quantities.ONE, true, 0));
     }
 
     DeskConnection bid(String id, int cents, long size) {
-        return send(new Request.NewOrder(id, "C0", true, cents * 100, size, false, 0));
+        return send(new Request.NewOrder(id, "C0", true, cents * 100, size * Quantities.ONE, false, 0));
     }
 
     DeskConnection cancel(String id) {
@@ -73,14 +74,15 @@ final class DeskConnection implements OrderClient.Listener {
 
     private static String describe(Reply reply) {
         if (reply instanceof Reply.Execution e) {
-            return e.id() + " " + e.state() + " " + e.filled()
+            return e.id() + " " + e.state() + " " + Quantities.contracts(e.filled())
                     + (e.trade() == null
                             ? ""
-                            : " " + e.trade().size() + "@" + e.trade().price() / 100)
+                            : " " + Quantities.contracts(e.trade().size()) + "@"
+                                    + e.trade().price() / 100)
                     + (e.reason() == Reply.Reason.NONE ? "" : " " + e.reason());
         }
         if (reply instanceof Reply.Status s) {
-            return s.id() + " is " + s.state() + " " + s.filled();
+            return s.id() + " is " + s.state() + " " + Quantities.contracts(s.filled());
         }
         return reply instanceof Reply.CancelRefused c
                 ? c.id() + " not cancelled: " + c.reason()

@@ -58,6 +58,6 @@ class ExpiryTest {
     }
 
     private static Request bid(String id, long expireMicros) {
-        return new Request.NewOrder(id, "C0", true, 5_000, 10, false, 0, false, expireMicros);
+        return new Request.NewOrder(id, "C0", true, 5_000, 10_00, false, 0, false, expireMicros);
     }
 }

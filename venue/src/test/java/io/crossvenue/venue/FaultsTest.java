@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import java.util.ArrayList;
 import java.util.List;
@@ -110,7 +111,7 @@ class FaultsTest {
         List<Long> filled = new ArrayList<>();
         for (int n = 0; n < 200; n++) {
             rig.book("asks: [['0.50', 100], ['0.51', 7]]");
-            filled.add(((Reply.Execution) desk.take("A-" + n, 50, 100).last()).filled());
+            filled.add(((Reply.Execution) desk.take("A-" + n, 50, 100).last()).filled() / Quantities.ONE);
             assertThat(screen.book()).isEqualTo("| 7@51");
         }
 

@@ -160,6 +160,6 @@ class FinalityTest {
     }
 
     private static Request enterBy(String id, long lastEntryMicros) {
-        return new Request.NewOrder(id, "C0", true, 5000, 10, false, lastEntryMicros);
+        return new Request.NewOrder(id, "C0", true, 5000, 10_00, false, lastEntryMicros);
     }
 }

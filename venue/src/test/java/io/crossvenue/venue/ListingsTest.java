@@ -15,7 +15,7 @@ class ListingsTest {
         Rig rig = new Rig("venue: {listings: {C0: {minSize: 5}}}");
         Screen screen = rig.watch(2);
         DeskConnection desk = rig.logOn();
-        assertThat(screen.terms.get(0)).isEqualTo(new ListedTerms(100, 5, null));
+        assertThat(screen.terms.get(0)).isEqualTo(new ListedTerms(100, 5_00, null));
         assertThat(desk.bid("A-1", 40, 4).bid("A-2", 40, 5).news())
                 .containsExactly("A-1 REJECTED 0 INVALID", "A-2 WORKING 0");
 
@@ -25,7 +25,8 @@ class ListingsTest {
 
         ListedTerms.Fee fee = new ListedTerms.Fee(
                 new ListedTerms.Rates(0, 0, 20_000), new ListedTerms.Rates(0, 0, 0), 10_000, RoundingMode.CEILING);
-        assertThat(screen.terms.values()).containsExactly(new ListedTerms(10, 5, fee), new ListedTerms(100, 1, null));
+        assertThat(screen.terms.values())
+                .containsExactly(new ListedTerms(10, 5_00, fee), new ListedTerms(100, 1_00, null));
         assertThat(rig.recorded("fill", "price", "size", "fee")).containsExactly("0.965 3 0.06");
     }
 
@@ -47,7 +48,8 @@ class ListingsTest {
         Rig rig = new Rig("venue: {selfTrade: 'cancel-resting'}");
         DeskConnection desk = rig.logOn();
         rig.book("bids: [], asks: [['0.55', 100]]");
-        desk.send(new Request.NewOrder("A-1", "C0", false, 5_400, 1, false, 0)).news();
+        desk.send(new Request.NewOrder("A-1", "C0", false, 5_400, 1_00, false, 0))
+                .news();
 
         assertThat(desk.take("B-1", 55, 10).news())
                 .containsExactlyInAnyOrder("A-1 CANCELLED 0 SELF_TRADE", "B-1 WORKING 0", "B-1 FILLED 10 10@55");
@@ -59,8 +61,8 @@ class ListingsTest {
         DeskConnection desk = rig.logOn();
         rig.book("bids: [], asks: [['0.55', 100]]");
 
-        desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1, false, 0, true, 0));
-        desk.send(new Request.NewOrder("A-2", "C0", true, 5_400, 1, false, 0, true, 0));
+        desk.send(new Request.NewOrder("A-1", "C0", true, 5_500, 1_00, false, 0, true, 0));
+        desk.send(new Request.NewOrder("A-2", "C0", true, 5_400, 1_00, false, 0, true, 0));
 
         assertThat(desk.news()).containsExactly("A-1 REJECTED 0 WOULD_TAKE", "A-2 WORKING 0");
     }

@@ -33,8 +33,8 @@ class MarketTest {
                     .isCloseTo(300, withinPercentage(10));
             assertThat(quantile(perContract(c -> screen.bids.get(c).size()), 0.5))
                     .isEqualTo(15);
-            assertThat(quantile(levelSizes(screen), 0.5)).isCloseTo(685, withinPercentage(6));
-            assertThat(quantile(levelSizes(screen), 0.9)).isCloseTo(6000, withinPercentage(8));
+            assertThat(quantile(levelSizes(screen), 0.5)).isCloseTo(685_00, withinPercentage(6));
+            assertThat(quantile(levelSizes(screen), 0.9)).isCloseTo(6000_00, withinPercentage(8));
         }
         assertThat(quantile(perContract(c -> Math.abs(coarse.mid(c) - fine.mid(c))), 0.5))
                 .isCloseTo(100, withinPercentage(15));
@@ -92,7 +92,7 @@ class MarketTest {
                 .sum();
         double before = offered.get();
         IntStream.range(0, CONTRACTS)
-                .forEach(c -> desk.post(new Request.NewOrder("A-" + c, "C" + c, true, 9900, 3000, true, 0)));
+                .forEach(c -> desk.post(new Request.NewOrder("A-" + c, "C" + c, true, 9900, 3000_00, true, 0)));
         rig.run(2);
         double taken = before - offered.get();
         rig.run(250);
@@ -117,7 +117,8 @@ class MarketTest {
         for (int n = 0; n < 2000; n++) {
             boolean buy = random.nextBoolean();
             int touch = Objects.requireNonNullElse(screen.asks.get(0).ceilingKey(0), 9900);
-            desk.send(new Request.NewOrder("A-" + n, "C0", buy, touch + 10 * random.nextInt(-40, 10), 500, false, 0));
+            desk.send(
+                    new Request.NewOrder("A-" + n, "C0", buy, touch + 10 * random.nextInt(-40, 10), 500_00, false, 0));
             desk.cancel("A-" + (n - 30));
         }
         rig.play("do: 'venueHalt'");

@@ -24,9 +24,9 @@ class MassStatusTest {
 
         assertThat(page(desk, since, 0).orders())
                 .containsExactly(
-                        new Reply.Listed("A-1", "C0", true, Reply.State.WORKING, 0, 10, Reply.Reason.NONE),
+                        new Reply.Listed("A-1", "C0", true, Reply.State.WORKING, 0, 10_00, Reply.Reason.NONE),
                         new Reply.Listed("B-1", "C0", true, Reply.State.CANCELLED, 0, 0, Reply.Reason.REQUESTED),
-                        new Reply.Listed("C-1", "C0", true, Reply.State.CANCELLED, 40, 0, Reply.Reason.NONE));
+                        new Reply.Listed("C-1", "C0", true, Reply.State.CANCELLED, 40_00, 0, Reply.Reason.NONE));
     }
 
     @Test
@@ -61,7 +61,7 @@ class MassStatusTest {
         long now = desk.cancel("A-1").bid("B-1", 40, 10).last().atMicros();
 
         assertThat(page(desk, now, 0).orders())
-                .containsExactly(new Reply.Listed("A-1", "C0", true, Reply.State.WORKING, 0, 10, Reply.Reason.NONE));
+                .containsExactly(new Reply.Listed("A-1", "C0", true, Reply.State.WORKING, 0, 10_00, Reply.Reason.NONE));
     }
 
     @Test

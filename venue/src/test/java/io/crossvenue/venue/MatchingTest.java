@@ -49,7 +49,7 @@ class MatchingTest {
     void anOrderPassesThroughOtherFirmsAheadOfTheDesksOwnAndStopsThere() {
         rig.book("bids: [['0.50', 30], ['0.49', 500]]");
         desk.bid("A-1", 50, 100).news();
-        desk.send(new Request.NewOrder("B-1", "C0", false, 4900, 80, false, 0));
+        desk.send(new Request.NewOrder("B-1", "C0", false, 4900, 80_00, false, 0));
 
         assertThat(desk.news()).containsExactly("B-1 WORKING 0", "B-1 WORKING 30 30@50", "B-1 CANCELLED 30 SELF_TRADE");
         assertThat(rig.recorded("done", "id", "reason")).containsExactly("B-1 self-trade");
@@ -87,7 +87,7 @@ class MatchingTest {
 
         List<Reply.Status> pages =
                 desk.replies.stream().map(Reply.Status.class::cast).toList();
-        assertThat(pages).hasSize(3).allMatch(page -> page.filled() == 20 && page.queryId() == 1);
+        assertThat(pages).hasSize(3).allMatch(page -> page.filled() == 20_00 && page.queryId() == 1);
         assertThat(pages.stream().flatMap(page -> page.trades().stream()))
                 .hasSize(20)
                 .doesNotHaveDuplicates();
@@ -95,10 +95,10 @@ class MatchingTest {
 
     @Test
     void anOrderOffTheTickOrForAnUnknownSymbolIsInvalid() {
-        desk.send(new Request.NewOrder("A-1", "C0", true, 5050, 1, true, 0))
+        desk.send(new Request.NewOrder("A-1", "C0", true, 5050, 1_00, true, 0))
                 .take("B-1", 100, 1)
                 .take("C-1", 50, 0);
-        desk.send(new Request.NewOrder("D-1", "\"C9", true, 5000, 1, true, 0));
+        desk.send(new Request.NewOrder("D-1", "\"C9", true, 5000, 1_00, true, 0));
 
         assertThat(desk.news()).hasSize(4).allMatch(reply -> reply.endsWith("REJECTED 0 INVALID"));
         assertThat(rig.recorded("order", "contract")).endsWith("\"C9");

@@ -3,6 +3,7 @@ package io.crossvenue.venue;
 import io.crossvenue.venuefix.feed.FeedClient;
 import io.crossvenue.venuefix.feed.ListedTerms;
 import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -16,6 +17,7 @@ final class Screen implements FeedClient.Listener {
     final Map<Integer, NavigableMap<Integer, Long>> asks = new HashMap<>();
     final Map<Integer, Long> updates = new HashMap<>();
     final Map<Integer, ListedTerms> terms = new HashMap<>();
+    final Map<Integer, Integer> payouts = new HashMap<>();
     boolean halted;
     Runnable afterBatch = () -> {};
     long caughtUpMicros;
@@ -37,7 +39,7 @@ final class Screen implements FeedClient.Listener {
 
     private static String side(Map<Integer, Long> levels) {
         return levels.entrySet().stream()
-                .map(level -> level.getValue() + "@" + level.getKey() / 100)
+                .map(level -> Quantities.contracts(level.getValue()) + "@" + level.getKey() / 100)
                 .collect(Collectors.joining(" "));
     }
 
@@ -55,6 +57,11 @@ final class Screen implements FeedClient.Listener {
     public void level(int key, boolean bid, int price, long size) {
         updates.merge(key, 1L, Long::sum);
         (bid ? bids : asks).get(key).compute(price, (unused, old) -> size == 0 ? null : size);
+    }
+
+    @Override
+    public void resolved(int key, int payout) {
+        payouts.put(key, payout);
     }
 
     @Override

@@ -25,16 +25,16 @@ class VenueCorrectionsTest {
         Reply.Trade bust = fill.corrected(report.trade().correction());
         assertThat(report.trade()).isEqualTo(bust);
         assertThat(bust.correction().bust()).isTrue();
-        assertThat(report.filled()).isEqualTo(40);
+        assertThat(report.filled()).isEqualTo(40_00);
         assertThat(rig.recorded("bust")).singleElement().satisfies(line -> {
             assertThat(line.get("id").asText()).isEqualTo("A-1");
             assertThat(line.get("execId").asText()).isEqualTo(fill.execId());
             assertThat(line.get("size").asLong()).isEqualTo(40);
         });
         Reply.Status answer = (Reply.Status) desk.query("A-1").last();
-        assertThat(answer.filled()).isEqualTo(40);
+        assertThat(answer.filled()).isEqualTo(40_00);
         assertThat(answer.trades()).containsExactly(fill, bust);
-        assertThat(page(desk, 0).trades()).containsExactly(new Reply.Corrected("A-1", 40, bust));
+        assertThat(page(desk, 0).trades()).containsExactly(new Reply.Corrected("A-1", 40_00, bust));
         assertThat(page(rig.logOn("S1"), 0).trades()).isEmpty();
     }
 

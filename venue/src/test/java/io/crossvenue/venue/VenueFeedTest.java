@@ -43,9 +43,10 @@ class VenueFeedTest {
         assertThat(shownAt)
                 .hasSizeGreaterThan(300)
                 .allSatisfy((micros, shown) -> assertThat(shown)
-                        .isEqualTo(desk.replies.stream()
-                                .filter(ack -> ack.atMicros() <= micros)
-                                .count()));
+                        .isEqualTo(1_00
+                                * desk.replies.stream()
+                                        .filter(ack -> ack.atMicros() <= micros)
+                                        .count()));
     }
 
     @Test

@@ -133,7 +133,7 @@ public final class VenueLoad {
         int contract = contracts.sample(random);
         boolean buy = random.nextBoolean();
         sessions.get(contract % sessions.size())
-                .send(new Request.NewOrder(order + "-1", "C" + contract, buy, buy ? 9900 : 100, 300, true, 0));
+                .send(new Request.NewOrder(order + "-1", "C" + contract, buy, buy ? 9900 : 100, 300_00, true, 0));
         if (order + 1 < roundTripsNs.length) {
             loop.schedule(dueNs(order + 1) - loop.nowNs(), () -> send(order + 1));
         }
@@ -165,6 +165,9 @@ public final class VenueLoad {
         public void level(int key, boolean bid, int price, long size) {
             levels++;
         }
+
+        @Override
+        public void resolved(int key, int payout) {}
 
         @Override
         public void terms(int key, ListedTerms listed) {}

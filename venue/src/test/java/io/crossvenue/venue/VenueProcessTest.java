@@ -60,7 +60,7 @@ class VenueProcessTest {
             POST | /events   | {"do": "faults"}                        | 400 | set is missing
             POST | /events   | {"do": "close", "contract": "C9"}       | 404 | there is no contract C9
             PUT  | /book/C0  | {"asks": [["0.505", 1]]}                | 400 | not a multiple of the tick
-            PUT  | /book/C0  | {"asks": [["0.50", 1.5]]}               | 400 | asks.0
+            PUT  | /book/C0  | {"asks": [["0.50", 1.5]]}               | 400 | size 1.5 is not whole
             PUT  | /book/C0  | {"asks": [["1e999999999", 1]]}          | 400 | price must be from
             PUT  | /book/C0  | {"bids": [[0.5, 1]], "asks": [[0.5, 1]]} | 400 | must be below
             GET  | /faults   | ''                                      | 405 | does not take GET

@@ -38,12 +38,16 @@ final class CorrectionChecks {
     /** The venue's fills may become late fills or reprice an operator's, and a bust may be split between the two. */
     private void checkSettled(Parent parent, List<Line> made) {
         List<Line> fills = parent.fills();
+        long step = fills.stream()
+                .mapToLong(fill -> run.venue(fill.venue).sizeStep())
+                .min()
+                .orElse(Line.CONTRACT);
         for (Line report : parent.reports) {
             long heardAt = report.t + options.clockSlackMicros();
             List<Line> before = until(made, heardAt);
             List<Line> filled = until(fills, heardAt);
-            // A fill that is reported out of order can be booked in pieces, each of a contract or more.
-            long lateFillsMax = report.sizeChange + busted(before);
+            // A fill that is reported out of order can be booked in pieces, each of a size step or more.
+            long lateFillsMax = Math.floorDiv(report.sizeChange + busted(before), step);
             // A venue's fill that replaces part of an operator's costs one more: the bust that takes that part back.
             long repricedMax = report.size > 0 ? filled.size() + Math.min(report.unconfirmed, filled.size()) : 0;
             if (report.corrections > lateFillsMax + repricedMax + 2L * before.size()
@@ -51,7 +55,8 @@ final class CorrectionChecks {
                     || report.sizeChange > Math.max(0, sizeOf(filled) - report.size)) {
                 violations.add(
                         "correction-invented",
-                        told(parent, report) + ", when venues had filled " + sizeOf(filled) + " and " + state(before));
+                        told(parent, report) + ", when venues had filled " + Line.contracts(sizeOf(filled)) + " and "
+                                + state(before));
                 return;
             }
         }
@@ -64,8 +69,8 @@ final class CorrectionChecks {
         if (net < sizeOf(until(fills, due)) - busted(made) || net > parent.filled() - busted(until(made, due))) {
             violations.add(
                     "final-total",
-                    parent.id + " was settled by hand and shows " + net + " after corrections, but venues have "
-                            + (parent.filled() - busted(made)));
+                    parent.id + " was settled by hand and shows " + Line.contracts(net)
+                            + " after corrections, but venues have " + Line.contracts(parent.filled() - busted(made)));
         } else if (last.corrections < until(made, due).size()) {
             violations.add("correction-missed", told(parent, last) + ", of " + state(until(made, due)));
         }
@@ -84,11 +89,11 @@ final class CorrectionChecks {
     }
 
     private static String told(Parent parent, Line report) {
-        return parent.id + ": heard of " + report.corrections + " corrections for " + report.sizeChange + " by t="
-                + report.t;
+        return parent.id + ": heard of " + report.corrections + " corrections for " + Line.contracts(report.sizeChange)
+                + " by t=" + report.t;
     }
 
     private static String state(List<Line> corrections) {
-        return corrections.size() + " for " + -busted(corrections);
+        return corrections.size() + " for " + Line.contracts(-busted(corrections));
     }
 }

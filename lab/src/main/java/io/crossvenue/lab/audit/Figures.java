@@ -28,6 +28,7 @@ final class Figures {
     private final List<String> held = new ArrayList<>();
     private final Map<String, Long> counts = new LinkedHashMap<>();
     private long timedAcknowledged;
+    private long filled;
     private long restingOrdered;
     private long restingFilled;
 
@@ -50,7 +51,8 @@ final class Figures {
     }
 
     void add(Parent parent, boolean isHeld) {
-        count("contractsFilled", parent.filled());
+        filled += parent.filled();
+        counts.put("contractsFilled", filled / Line.CONTRACT);
         count(
                 "childrenNotDone",
                 parent.children.stream().filter(child -> child.done == null).count());

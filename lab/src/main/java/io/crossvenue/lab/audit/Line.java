@@ -6,11 +6,14 @@ import java.io.IOException;
 import java.math.BigDecimal;
 
 /**
- * One line of a record, of any event; what its event lacks stays empty. Times are in microseconds since the epoch, and
- * prices and fees in millionths of a dollar.
+ * One line of a record, of any event; what its event lacks stays empty. Times are in microseconds since the epoch,
+ * prices and fees in millionths of a dollar, and sizes in hundredths of a contract.
  */
 final class Line {
     static final long NEVER = -1;
+
+    /** The size of one contract. */
+    static final long CONTRACT = 100;
     /** For money that a report does not give. */
     static final long UNKNOWN = Long.MIN_VALUE;
 
@@ -80,7 +83,7 @@ final class Line {
 
     /** What a fill saved against this submit's limit, net of its fee. Below 0 breaks the limit. */
     long surplus(Line fill) {
-        return (buy ? price - fill.price : fill.price - price) * fill.size - fill.fee;
+        return times(buy ? price - fill.price : fill.price - price, fill.size) - fill.fee;
     }
 
     /** For an acknowledged submit, when nothing may fill any more. Its time to work began by its acknowledgement. */
@@ -95,7 +98,16 @@ final class Line {
 
     /** A report's, in words. */
     String state() {
-        return status + " with " + size + " at t=" + t;
+        return status + " with " + contracts(size) + " at t=" + t;
+    }
+
+    /** An amount for each contract, times a size. It is exact for prices of up to four decimals. */
+    static long times(long microsEach, long size) {
+        return Math.floorDiv(microsEach * size, CONTRACT);
+    }
+
+    static String contracts(long size) {
+        return BigDecimal.valueOf(size, 2).stripTrailingZeros().toPlainString();
     }
 
     static String dollars(long micros) {

@@ -20,8 +20,22 @@ record LineFields(JsonNode json) {
         return json.hasNonNull(key) ? whole(key, 0) : absent;
     }
 
-    long signedOr(String key, long absent) {
-        return json.hasNonNull(key) ? whole(key, Long.MIN_VALUE) : absent;
+    /** Contracts, in hundredths. */
+    long size(String key, long least) {
+        JsonNode value = json.path(key);
+        try {
+            long size = value.decimalValue().scaleByPowerOfTen(2).longValueExact();
+            if (value.isNumber() && size >= least) {
+                return size;
+            }
+        } catch (ArithmeticException e) {
+            throw new IllegalArgumentException(key + " must be contracts with up to 2 decimals", e);
+        }
+        throw new IllegalArgumentException(key + " must be a number from " + Line.contracts(least));
+    }
+
+    long sizeChange(String key) {
+        return json.hasNonNull(key) ? size(key, Long.MIN_VALUE) : 0;
     }
 
     String text(String key) {

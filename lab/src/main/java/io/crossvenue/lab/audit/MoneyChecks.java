@@ -16,7 +16,9 @@ final class MoneyChecks {
         static Money of(List<Line> fills) {
             return new Money(
                     fills.stream().mapToLong(fill -> fill.size).sum(),
-                    fills.stream().mapToLong(fill -> fill.price * fill.size).sum(),
+                    fills.stream()
+                            .mapToLong(fill -> Line.times(fill.price, fill.size))
+                            .sum(),
                     fills.stream().mapToLong(fill -> fill.fee).sum());
         }
 
@@ -32,7 +34,9 @@ final class MoneyChecks {
 
         /** Other checks compare sizes. A value may come from an average, which is rounded to a millionth. */
         boolean contradicts(Money other) {
-            return size == other.size && (apart(value, other.value, size) || apart(fees, other.fees, 0));
+            return size == other.size
+                    && (apart(value, other.value, (size + Line.CONTRACT - 1) / Line.CONTRACT)
+                            || apart(fees, other.fees, 0));
         }
 
         private static boolean apart(long one, long other, long most) {
@@ -41,7 +45,7 @@ final class MoneyChecks {
 
         @Override
         public String toString() {
-            return size + " for " + text(value) + " with fees of " + text(fees);
+            return Line.contracts(size) + " for " + text(value) + " with fees of " + text(fees);
         }
 
         private static String text(long micros) {

@@ -51,7 +51,7 @@ final class OrderGroup {
                 toVenue.times(),
                 ratio((double) iocFilled, iocOrdered),
                 ratio(sumOfShares, iocOrders),
-                ratio((double) surplusMicros, iocOrdered * 10_000),
+                ratio((double) surplusMicros, iocOrdered * (10_000 / Line.CONTRACT)),
                 ratio((double) misses, immediateChildren));
     }
 

@@ -129,7 +129,9 @@ final class Parent {
             child.fills.add(line);
             child.filled += line.size;
             if (child.filled > child.size && !child.repeat) {
-                violations.add("bad-record", child + " has filled " + child.filled + " of " + child.size);
+                violations.add(
+                        "bad-record",
+                        child + " has filled " + Line.contracts(child.filled) + " of " + Line.contracts(child.size));
             }
         } else if (line.kind == Line.Kind.REDUCE) {
             child.size = Math.min(child.size, line.size);

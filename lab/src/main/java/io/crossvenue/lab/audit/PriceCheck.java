@@ -62,7 +62,7 @@ final class PriceCheck {
                         new Standing(
                                 best.whole("from", 0),
                                 best.money("price"),
-                                best.whole("size", 1),
+                                best.size("size", 1),
                                 best.money("fee"),
                                 best.money("worstFee")));
     }
@@ -98,8 +98,10 @@ final class PriceCheck {
             if (loss >= LOSS_MIN_MICROS && !excuses.behindOwn(miss)) {
                 violations.add(
                         "price-passed-over",
-                        miss.parent.id + " filled " + miss.parent.filled() + " of " + miss.submit.size + " by t="
-                                + miss.until + ", and passed over " + left.size + " at " + Line.dollars(left.price)
+                        miss.parent.id + " filled " + Line.contracts(miss.parent.filled()) + " of "
+                                + Line.contracts(miss.submit.size) + " by t="
+                                + miss.until + ", and passed over " + Line.contracts(left.size) + " at "
+                                + Line.dollars(left.price)
                                 + " on " + miss.side.venue);
             }
         }
@@ -150,7 +152,8 @@ final class PriceCheck {
         long left = best.size;
         for (Line fill : fills) {
             long size = Math.min(left, fill.size);
-            long gain = (withinLimit - best.fee - submit.surplus(fill) / fill.size) * size - ROUNDING_MICROS;
+            long gain = Line.times(withinLimit - best.fee - submit.surplus(fill) * Line.CONTRACT / fill.size, size)
+                    - ROUNDING_MICROS;
             if (gain > 0) {
                 loss += gain;
                 left -= size;
@@ -173,7 +176,7 @@ final class PriceCheck {
         Line fill = new Line();
         fill.price = order.price;
         fill.size = child.size;
-        fill.fee = best != null && best.price == order.price ? best.fee * child.size : 0;
+        fill.fee = best != null && best.price == order.price ? Line.times(best.fee, child.size) : 0;
         return fill;
     }
 }

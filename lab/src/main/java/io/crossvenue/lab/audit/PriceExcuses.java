@@ -137,7 +137,8 @@ final class PriceExcuses {
                 .flatMap(child -> child.fills.stream())
                 .toList();
         return miss.parent().filled() == miss.submit().size
-                        && later.stream().allMatch(fill -> miss.submit().surplus(fill) >= surplus * fill.size)
+                        && later.stream()
+                                .allMatch(fill -> miss.submit().surplus(fill) >= Line.times(surplus, fill.size))
                 ? later.stream().mapToLong(fill -> fill.size).sum()
                 : 0;
     }

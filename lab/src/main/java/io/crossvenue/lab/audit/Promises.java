@@ -44,9 +44,12 @@ final class Promises {
             List<String> parts = parent.children.stream()
                     .filter(child -> child.filled > 0)
                     .limit(12)
-                    .map(child -> child + ": " + child.filled)
+                    .map(child -> child + ": " + Line.contracts(child.filled))
                     .toList();
-            violations.add("overfill", parent.id + ": " + parent.filled() + " of " + submit.size + " " + parts);
+            violations.add(
+                    "overfill",
+                    parent.id + ": " + Line.contracts(parent.filled()) + " of " + Line.contracts(submit.size) + " "
+                            + parts);
         }
         for (Child child : parent.children) {
             if (child.order.buy != submit.buy || !child.order.contract.equals(submit.contract)) {
@@ -57,8 +60,9 @@ final class Promises {
                 if (submit.surplus(fill) < 0) {
                     violations.add(
                             "limit-broken",
-                            child + ": " + way(submit) + ", " + fill.size + " at " + Line.dollars(fill.price)
-                                    + " with fee " + Line.dollars(fill.fee) + ", limit " + Line.dollars(submit.price));
+                            child + ": " + way(submit) + ", " + Line.contracts(fill.size) + " at "
+                                    + Line.dollars(fill.price) + " with fee " + Line.dollars(fill.fee) + ", limit "
+                                    + Line.dollars(submit.price));
                 }
             }
         }
@@ -84,7 +88,8 @@ final class Promises {
             }
             long floor = streamed ? mostStreamed : most[before];
             if (report.size < floor) {
-                violations.add("filled-decreased", parent.id + ": " + report.state() + ", after " + floor);
+                violations.add(
+                        "filled-decreased", parent.id + ": " + report.state() + ", after " + Line.contracts(floor));
             }
             if (ending != null
                     && (report.isFinal() || (streamed ? endStreamed : ending.t < report.began))
@@ -109,7 +114,9 @@ final class Promises {
                 confirmed += fills.get(next++).size;
             }
             if (report.size > confirmed) {
-                violations.add("ahead-of-venues", parent.id + ": " + report.state() + ", when venues had " + confirmed);
+                violations.add(
+                        "ahead-of-venues",
+                        parent.id + ": " + report.state() + ", when venues had " + Line.contracts(confirmed));
                 return;
             }
         }
@@ -121,10 +128,13 @@ final class Promises {
         long filled = byHand ? ending.size : parent.filled();
         String ended = parent.id + ": " + ending.state();
         if (ending.size != filled) {
-            violations.add("final-total", ended + ", but venues have " + filled);
+            violations.add("final-total", ended + ", but venues have " + Line.contracts(filled));
         }
         if (ending.status.equals("filled") != (filled == submit.size)) {
-            violations.add("final-status", ended + ", with " + filled + " of " + submit.size + " at the venues");
+            violations.add(
+                    "final-status",
+                    ended + ", with " + Line.contracts(filled) + " of " + Line.contracts(submit.size)
+                            + " at the venues");
         }
         long endedAt = byHand ? Long.MAX_VALUE : ending.t + options.clockSlackMicros();
         for (Child child : parent.children) {

@@ -89,7 +89,7 @@ final class Records {
                 case "bust" -> {
                     Line bust = ofChild(Kind.CORRECTION, venue, fields);
                     bust.key = fields.text("execId");
-                    bust.sizeChange = -fields.whole("size", 1);
+                    bust.sizeChange = -fields.size("size", 1);
                     byOrder.add(bust);
                 }
                 case "done" -> {
@@ -100,7 +100,7 @@ final class Records {
                 case "rest" -> byOrder.add(ofChild(Kind.REST, venue, fields));
                 case "reduce" -> {
                     Line reduce = ofChild(Kind.REDUCE, venue, fields);
-                    reduce.size = fields.whole("size", 1);
+                    reduce.size = fields.size("size", 1);
                     byOrder.add(reduce);
                 }
                 case "cancel" -> byOrder.add(ofChild(Kind.CANCEL, venue, fields));
@@ -146,7 +146,7 @@ final class Records {
         Line submit = keyed(Kind.SUBMIT, fields);
         submit.contract = fields.text("contract");
         submit.buy = fields.oneOf("side", SIDES).equals("buy");
-        submit.size = fields.whole("size", 1);
+        submit.size = fields.size("size", 1);
         submit.price = fields.money("limit");
         submit.ioc = fields.oneOf("timeInForce", TIMES_IN_FORCE).equals("ioc");
         submit.timed = fields.flag("timed", true);
@@ -167,9 +167,9 @@ final class Records {
         Line report = line(Kind.REPORT, fields);
         report.id = fields.text("orderId");
         report.status = fields.oneOf("status", STATUSES);
-        report.size = fields.whole("filled", 0);
+        report.size = fields.size("filled", 0);
         report.corrections = fields.wholeOr("corrections", 0);
-        report.sizeChange = fields.signedOr("sizeChange", 0);
+        report.sizeChange = fields.sizeChange("sizeChange");
         report.unconfirmed = fields.wholeOr("unconfirmed", 0);
         report.value = fields.moneyOr("value", Line.UNKNOWN);
         report.fee = fields.moneyOr("fees", Line.UNKNOWN);
@@ -187,7 +187,7 @@ final class Records {
         Line child = ofChild(Kind.CHILD, venue, fields);
         child.contract = fields.text("contract");
         child.buy = fields.oneOf("side", SIDES).equals("buy");
-        child.size = fields.whole("size", 1);
+        child.size = fields.size("size", 1);
         child.ioc = fields.text("timeInForce").matches("ioc|fok");
         child.began = fields.wholeOr("sent", Line.NEVER);
         child.expireAt = fields.wholeOr("expireTime", 0);
@@ -206,7 +206,8 @@ final class Records {
         Line trade = ofChild(kind, venue, fields);
         trade.key = fields.text("execId");
         trade.price = fields.money("price");
-        trade.size = fields.whole("size", 1);
+        trade.size = fields.size("size", 1);
+        run.venue(venue).traded(trade.size);
         trade.fee = fields.money("fee");
         return trade;
     }

@@ -29,6 +29,7 @@ final class VenueFacts {
     private String finality = "";
     private boolean exactExpiry;
     private boolean anyExpiry;
+    private boolean fractional;
     private long feedLagMicros;
     private long statusLagMicros;
     private long roundTripMicros;
@@ -40,6 +41,15 @@ final class VenueFacts {
 
     void saw(long t) {
         lastLineAt = t;
+    }
+
+    void traded(long size) {
+        fractional |= size % Line.CONTRACT != 0;
+    }
+
+    /** The least size that it has been seen to trade in. */
+    long sizeStep() {
+        return fractional ? 1 : Line.CONTRACT;
     }
 
     void started(long t) {

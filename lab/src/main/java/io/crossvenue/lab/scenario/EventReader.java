@@ -10,7 +10,7 @@ import java.util.List;
 /** Reads a scenario's {@code events}, and checks that what they name exists. */
 final class EventReader {
     private static final String KINDS =
-            "burst, rate, jump, faults, settings, listing, close, clockSkew, kill, stop, pause, cut, isolate, "
+            "burst, rate, jump, faults, settings, listing, close, resolve, clockSkew, kill, stop, pause, cut, isolate, "
                     + "venueIsolate, venueCut, venueStall, venueHalt, resend, feedGap, feedFreeze, phantom, "
                     + "cancelByHand, placement";
 
@@ -51,6 +51,7 @@ final class EventReader {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
                 yield atVenues(atSec, ScenarioEvent.ALL, item, path);
             }
+            case "resolve" -> atVenues(atSec, item.path("venue").asText(ScenarioEvent.ALL), item, path);
             case "faults",
                     "settings",
                     "listing",

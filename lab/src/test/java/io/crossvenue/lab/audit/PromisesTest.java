@@ -51,8 +51,36 @@ class PromisesTest {
                 .isEmpty();
     }
 
+    @Test
+    void aHundredthOfAContractCounts() {
+        assertThat(Audit.of(filledInFractions("0.25", "0.52").writeTo(folder)).violations())
+                .isEmpty();
+        assertThat(kinds(filledInFractions("0.26", "0.52"), Audit.Options.STRICT))
+                .containsExactly("final-status", "final-total", "overfill");
+    }
+
+    /** Order L is for 1, at 0.53. It fills 0.75 at 0.50, and then this. */
+    private static RunRecords filledInFractions(String size, String price) {
+        String child = "'contract':'C0','side':'buy','timeInForce':'ioc','size':";
+        return oneGoodOrder()
+                .order(20, "L", 1)
+                .venue(21, "birch", "order", "L-1", child + "0.75")
+                .venue(22, "birch", "fill", "L-1", "'execId':'x','size':0.75,'price':'0.50','fee':'0'")
+                .done(22, "birch", "L-1", "filled")
+                .venue(21, "elm", "order", "L-2", child + size)
+                .venue(
+                        22,
+                        "elm",
+                        "fill",
+                        "L-2",
+                        "'execId':'y','size':" + size + ",'price':'" + price + "','fee':'0.0025'")
+                .done(22, "elm", "L-2", "filled")
+                .report(23, "L", "filled", 1);
+    }
+
     static Stream<Arguments> brokenRuns() {
         return Stream.of(
+                arguments("limit-broken", filledInFractions("0.25", "0.5201")),
                 arguments("desk-crossed", bidAndOffer(39, "0.50")),
                 arguments("vacuous", new RunRecords().order(1, "L", 5).report(3, "L", "cancelled", 0)),
                 arguments(

@@ -32,7 +32,7 @@ final class Stranger implements OrderClient.Listener {
 
     /** Rests one child, and goes away. */
     static void rest(Routers routers, String childId) {
-        start(routers, List.of(new Request.NewOrder(childId, "C0", true, 4_000, 10, false, 0)));
+        start(routers, List.of(new Request.NewOrder(childId, "C0", true, 4_000, 10_00, false, 0)));
     }
 
     private static void start(Routers routers, List<Request> requests) {

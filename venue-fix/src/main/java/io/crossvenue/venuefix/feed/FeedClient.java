@@ -11,6 +11,7 @@ import io.crossvenue.venuefix.feed.sbe.MessageHeaderDecoder;
 import io.crossvenue.venuefix.feed.sbe.MessageHeaderEncoder;
 import io.crossvenue.venuefix.feed.sbe.Part;
 import io.crossvenue.venuefix.feed.sbe.SubscribeEncoder;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
@@ -115,17 +116,25 @@ public final class FeedClient extends FeedStream {
 
     private void entry(EntriesDecoder entry) {
         int key = subscribed(entry.key());
-        require(entry.kindRaw() <= EntryKind.UNLISTED.value(), "an unknown kind of entry");
+        require(entry.kindRaw() <= EntryKind.RESOLVED.value(), "an unknown kind of entry");
         EntryKind kind = entry.kind();
         switch (kind) {
             case OPEN -> listener.reset(key, Trading.OPEN);
             case CLOSED -> listener.reset(key, Trading.CLOSED);
             case UNLISTED -> listener.reset(key, Trading.UNLISTED);
-            default -> {
-                require(entry.price() > 0 && entry.price() <= PRICE_MAX && entry.size() >= 0, "an impossible level");
-                listener.level(key, kind == EntryKind.BID, entry.price(), entry.size());
+            case RESOLVED -> {
+                require(entry.price() <= PRICE_MAX + 1, "an impossible payout");
+                listener.resolved(key, entry.price());
             }
+            case FRACTIONAL_BID, FRACTIONAL_ASK -> level(key, kind == EntryKind.FRACTIONAL_BID, entry, 1);
+            default -> level(key, kind == EntryKind.BID, entry, Quantities.ONE);
         }
+    }
+
+    private void level(int key, boolean bid, EntriesDecoder entry, long unit) {
+        long size = entry.size();
+        require(entry.price() > 0 && entry.price() <= PRICE_MAX && size >= 0, "an impossible level");
+        listener.level(key, bid, entry.price(), unit * Math.min(size, Quantities.MAX / unit));
     }
 
     private int subscribed(int key) {
@@ -152,7 +161,7 @@ public final class FeedClient extends FeedStream {
         unsent.clear();
     }
 
-    /** What the desk hears, on its loop. Prices are in ten-thousandths of a dollar. */
+    /** What the desk hears, on its loop. Prices are in ten-thousandths of a dollar, and sizes in hundredths of a contract. */
     public interface Listener {
         void opened();
 
@@ -161,6 +170,9 @@ public final class FeedClient extends FeedStream {
 
         /** A level's new total size; 0 removes it. */
         void level(int key, boolean bid, int price, long size);
+
+        /** What the closed symbol's YES pays. It comes again with each snapshot, and if the venue corrects it. */
+        void resolved(int key, int payout);
 
         /** A symbol's terms, with its snapshot and whenever they change. A feed of version 0 sends none. */
         void terms(int key, ListedTerms terms);

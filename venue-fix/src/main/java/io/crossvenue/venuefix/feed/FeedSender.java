@@ -8,6 +8,7 @@ import io.crossvenue.venuefix.feed.sbe.MessageHeaderDecoder;
 import io.crossvenue.venuefix.feed.sbe.MessageHeaderEncoder;
 import io.crossvenue.venuefix.feed.sbe.Part;
 import io.crossvenue.venuefix.feed.sbe.SubscribeDecoder;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -52,8 +53,18 @@ public abstract class FeedSender extends FeedStream {
         add(key, kind, 0, 0);
     }
 
+    /** The size is in hundredths of a contract. */
     public final void level(int key, boolean bid, int price, long size) {
-        add(key, bid ? EntryKind.BID : EntryKind.ASK, price, size);
+        if (size % Quantities.ONE == 0) {
+            add(key, bid ? EntryKind.BID : EntryKind.ASK, price, size / Quantities.ONE);
+        } else {
+            add(key, bid ? EntryKind.FRACTIONAL_BID : EntryKind.FRACTIONAL_ASK, price, size);
+        }
+    }
+
+    /** What YES pays, in ten-thousandths of a dollar. */
+    public final void resolved(int key, int payout) {
+        add(key, EntryKind.RESOLVED, payout, 0);
     }
 
     public final void terms(int key, ListedTerms listed) {

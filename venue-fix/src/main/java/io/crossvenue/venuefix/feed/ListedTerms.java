@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * A symbol's terms, as its venue publishes them.
  *
  * @param tick in ten-thousandths of a dollar
- * @param minSize the least size of an order that is to rest
+ * @param minSize the least size of an order that is to rest, in hundredths of a contract; the feed rounds it down to whole ones
  * @param fee null if the venue's usual schedule applies
  */
 public record ListedTerms(int tick, long minSize, @Nullable Fee fee) {

@@ -6,6 +6,7 @@ import io.crossvenue.venuefix.feed.sbe.BatchDecoder.TermsDecoder;
 import io.crossvenue.venuefix.feed.sbe.BatchEncoder.TermsEncoder;
 import io.crossvenue.venuefix.feed.sbe.RatesDecoder;
 import io.crossvenue.venuefix.feed.sbe.RatesEncoder;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.RoundingMode;
 import java.util.List;
 
@@ -23,7 +24,7 @@ final class TermsCodec {
     static void write(TermsEncoder out, ListedTerms terms) {
         ListedTerms.Fee fee = terms.fee() == null ? USUAL : terms.fee();
         out.tick(terms.tick())
-                .minSize(terms.minSize())
+                .minSize(terms.minSize() / Quantities.ONE)
                 .roundTo(fee.roundToMicros())
                 .rounding((short) ROUNDINGS.indexOf(fee.rounding()));
         write(out.taker(), fee.taker());
@@ -41,7 +42,7 @@ final class TermsCodec {
                 "impossible terms");
         return new ListedTerms(
                 in.tick(),
-                in.minSize(),
+                Math.min(in.minSize(), Quantities.MAX / Quantities.ONE) * Quantities.ONE,
                 in.roundTo() == 0
                         ? null
                         : new ListedTerms.Fee(

@@ -105,9 +105,9 @@ final class MassStatusCodec {
     private static void write(FixWriter out, Reply.Listed order) {
         Dialect.instrument(
                         out.text(Tag.ORDER_ID, order.id()).text(Tag.CL_ORD_ID, order.id()), order.symbol(), order.buy())
-                .character(Tag.ORD_STATUS, ReplyWriter.ordStatus(order.state(), order.filled()))
-                .number(Tag.CUM_QTY, order.filled())
-                .number(Tag.LEAVES_QTY, order.left());
+                .character(Tag.ORD_STATUS, ReplyWriter.ordStatus(order.state(), order.filled()));
+        Quantities.write(out, Tag.CUM_QTY, order.filled());
+        Quantities.write(out, Tag.LEAVES_QTY, order.left());
         ReasonCodes.write(out, Tag.EXEC_RESTATEMENT_REASON, order.reason());
     }
 

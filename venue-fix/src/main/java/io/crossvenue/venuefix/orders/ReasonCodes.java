@@ -47,6 +47,7 @@ final class ReasonCodes {
             case REQUESTED -> 110;
             case WOULD_TAKE -> 111;
             case EXPIRED -> 112;
+            case NO_FUNDS -> 113;
         };
     }
 }

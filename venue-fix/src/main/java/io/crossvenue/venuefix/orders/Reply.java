@@ -4,8 +4,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a venue sends to a desk. Prices are in ten-thousandths of a dollar, fees in millionths, and times are
- * microseconds since the epoch on the venue's clock.
+ * What a venue sends to a desk. Sizes are in hundredths of a contract, prices in ten-thousandths of a dollar, and fees in
+ * millionths. Times are microseconds since the epoch on the venue's clock.
  */
 public sealed interface Reply {
     /** In place of a size that could not be read. */
@@ -131,6 +131,8 @@ public sealed interface Reply {
         REQUESTED,
         /** It rested until its expiry. */
         EXPIRED,
+        /** The desk's balance at the venue cannot cover the order. */
+        NO_FUNDS,
         UNRECOGNISED
     }
 }

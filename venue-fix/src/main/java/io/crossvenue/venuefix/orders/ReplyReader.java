@@ -11,9 +11,6 @@ import java.util.List;
 
 /** Reads a venue's FIX messages as replies. Anything else throws {@link MalformedException}. */
 final class ReplyReader {
-    /** Far above any order, and low enough that size times price cannot overflow. */
-    static final long SIZE_MAX = 1_000_000_000_000L;
-
     private ReplyReader() {}
 
     static Reply read(FixFields in) {

@@ -28,8 +28,8 @@ public final class ReplyWriter {
         } else if (reply instanceof Reply.Reduced reduced) {
             out = report(fix, reduced, State.WORKING, reduced.filled(), terms)
                     .character(Tag.EXEC_TYPE, '5')
-                    .text(Tag.EXEC_ID, reduced.id() + ".5." + reduced.size())
-                    .number(Tag.ORDER_QTY, reduced.size());
+                    .text(Tag.EXEC_ID, reduced.id() + ".5." + Quantities.contracts(reduced.size()));
+            Quantities.write(out, Tag.ORDER_QTY, reduced.size());
         } else if (reply instanceof Reply.CancelRefused refused) {
             out = begin(fix, '9', reply)
                     .text(Tag.ORIG_CL_ORD_ID, reply.id())
@@ -80,10 +80,10 @@ public final class ReplyWriter {
     }
 
     private static FixWriter report(FixConnection fix, Reply reply, State state, long filled, Terms terms) {
-        return Dialect.instrument(begin(fix, '8', reply), terms.symbol(), terms.buy())
-                .character(Tag.ORD_STATUS, ordStatus(state, filled))
-                .number(Tag.CUM_QTY, filled)
-                .number(Tag.LEAVES_QTY, state == State.WORKING ? terms.size() - filled : 0);
+        FixWriter out = Dialect.instrument(begin(fix, '8', reply), terms.symbol(), terms.buy())
+                .character(Tag.ORD_STATUS, ordStatus(state, filled));
+        Quantities.write(out, Tag.CUM_QTY, filled);
+        return Quantities.write(out, Tag.LEAVES_QTY, state == State.WORKING ? terms.size() - filled : 0);
     }
 
     private static FixWriter begin(FixConnection fix, char type, Reply reply) {

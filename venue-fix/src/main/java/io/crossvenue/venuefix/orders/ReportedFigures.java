@@ -12,9 +12,7 @@ record ReportedFigures(int price, long size, long feeMicros) {
     static ReportedFigures read(FixFields in, int priceTag, int sizeTag, int feeTag) {
         try {
             return new ReportedFigures(
-                    Dialect.price(in, priceTag),
-                    in.number(sizeTag, 1, ReplyReader.SIZE_MAX),
-                    in.decimal(feeTag, Dialect.MONEY_DECIMALS));
+                    Dialect.price(in, priceTag), atLeast(1, in, sizeTag), in.decimal(feeTag, Dialect.MONEY_DECIMALS));
         } catch (MalformedException e) {
             return new ReportedFigures(0, Reply.IMPOSSIBLE_SIZE, 0);
         }
@@ -27,9 +25,17 @@ record ReportedFigures(int price, long size, long feeMicros) {
 
     static long size(FixFields in, int tag) {
         try {
-            return in.number(tag, 0, ReplyReader.SIZE_MAX);
+            return atLeast(0, in, tag);
         } catch (MalformedException e) {
             return Reply.IMPOSSIBLE_SIZE;
         }
+    }
+
+    private static long atLeast(long least, FixFields in, int tag) {
+        long size = Quantities.read(in, tag);
+        if (size < least || size > Quantities.MAX) {
+            throw new MalformedException("tag " + tag + " is not a size");
+        }
+        return size;
     }
 }

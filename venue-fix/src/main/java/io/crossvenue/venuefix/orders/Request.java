@@ -1,8 +1,8 @@
 package io.crossvenue.venuefix.orders;
 
 /**
- * What a desk sends to a venue. Prices are in ten-thousandths of a dollar, and times are microseconds since the epoch
- * on the venue's clock.
+ * What a desk sends to a venue. Sizes are in hundredths of a contract, and prices in ten-thousandths of a dollar. Times
+ * are microseconds since the epoch on the venue's clock.
  */
 public sealed interface Request {
     /** The child's client order id, or the own id of a request for a list. */

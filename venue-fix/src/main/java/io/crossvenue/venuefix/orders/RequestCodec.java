@@ -20,8 +20,8 @@ public final class RequestCodec {
         if (request instanceof Request.NewOrder order) {
             FixWriter out = Dialect.instrument(
                             fix.begin('D').text(Tag.CL_ORD_ID, order.id()), order.symbol(), order.buy())
-                    .micros(Tag.TRANSACT_TIME, nowMicros)
-                    .number(Tag.ORDER_QTY, order.size())
+                    .micros(Tag.TRANSACT_TIME, nowMicros);
+            Quantities.write(out, Tag.ORDER_QTY, order.size())
                     .character(Tag.ORD_TYPE, LIMIT)
                     .decimal(Tag.PRICE, order.price(), Dialect.PRICE_DECIMALS)
                     .character(
@@ -44,15 +44,13 @@ public final class RequestCodec {
                     .send();
         } else if (request instanceof Request.Reduce reduce) {
             FixWriter out = fix.begin('G').text(Tag.ORIG_CL_ORD_ID, reduce.id()).text(Tag.CL_ORD_ID, reduce.id());
-            Dialect.instrument(out, reduce.symbol(), reduce.buy())
-                    .micros(Tag.TRANSACT_TIME, nowMicros)
-                    .number(Tag.ORDER_QTY, reduce.size())
-                    .send();
+            Dialect.instrument(out, reduce.symbol(), reduce.buy()).micros(Tag.TRANSACT_TIME, nowMicros);
+            Quantities.write(out, Tag.ORDER_QTY, reduce.size()).send();
         } else if (request instanceof Request.Query query) {
             FixWriter out =
                     fix.begin('H').text(Tag.CL_ORD_ID, query.id()).number(Tag.ORD_STATUS_REQ_ID, query.queryId());
             if (query.afterSize() != 0) {
-                out.number(Tag.PAGE_CURSOR, query.afterSize());
+                Quantities.write(out, Tag.PAGE_CURSOR, query.afterSize());
             }
             Dialect.instrument(out, query.symbol(), query.buy()).send();
         } else if (request instanceof Request.MassStatus list) {
@@ -74,14 +72,15 @@ public final class RequestCodec {
             case 'D' -> order(in);
             case 'F' -> new Request.Cancel(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in));
             case 'G' ->
-                new Request.Reduce(in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in), in.number(Tag.ORDER_QTY));
+                new Request.Reduce(
+                        in.text(Tag.ORIG_CL_ORD_ID), in.text(Tag.SYMBOL), buy(in), Quantities.read(in, Tag.ORDER_QTY));
             case 'H' ->
                 new Request.Query(
                         in.text(Tag.CL_ORD_ID),
                         in.text(Tag.SYMBOL),
                         buy(in),
                         in.number(Tag.ORD_STATUS_REQ_ID),
-                        in.has(Tag.PAGE_CURSOR) ? in.number(Tag.PAGE_CURSOR) : 0);
+                        in.has(Tag.PAGE_CURSOR) ? Quantities.read(in, Tag.PAGE_CURSOR) : 0);
             default -> throw new MalformedException("MsgType " + in.text(Tag.MSG_TYPE) + " is not a request");
         };
     }
@@ -96,7 +95,7 @@ public final class RequestCodec {
                 in.text(Tag.SYMBOL),
                 buy(in),
                 Dialect.price(in, Tag.PRICE),
-                in.number(Tag.ORDER_QTY),
+                Quantities.read(in, Tag.ORDER_QTY),
                 !expires && Dialect.either(in, Tag.TIME_IN_FORCE, IMMEDIATE, UNTIL_CANCELLED),
                 in.has(Tag.VALID_UNTIL_TIME) ? in.micros(Tag.VALID_UNTIL_TIME) : 0,
                 in.has(Tag.EXEC_INST) && in.character(Tag.EXEC_INST) == PARTICIPATE_DONT_INITIATE,

@@ -31,8 +31,8 @@ final class TradeCodec {
                     .text(Tag.EXEC_REF_ID, trade.execId())
                     .micros(Tag.CORRECTION_TIME, correction.atMicros());
         }
-        return out.decimal(Tag.LAST_PX, trade.price(), Dialect.PRICE_DECIMALS)
-                .number(Tag.LAST_QTY, trade.size())
+        out.decimal(Tag.LAST_PX, trade.price(), Dialect.PRICE_DECIMALS);
+        return Quantities.write(out, Tag.LAST_QTY, trade.size())
                 .decimal(Tag.COMMISSION, trade.feeMicros(), Dialect.MONEY_DECIMALS)
                 .character(Tag.COMM_TYPE, '3')
                 .character(Tag.LAST_LIQUIDITY_IND, trade.maker() ? '1' : '2')
@@ -56,9 +56,8 @@ final class TradeCodec {
     }
 
     static void writeEntry(FixWriter out, Trade trade) {
-        out.text(Tag.FILL_EXEC_ID, trade.execId())
-                .decimal(Tag.FILL_PX, trade.price(), Dialect.PRICE_DECIMALS)
-                .number(Tag.FILL_QTY, trade.size())
+        out.text(Tag.FILL_EXEC_ID, trade.execId()).decimal(Tag.FILL_PX, trade.price(), Dialect.PRICE_DECIMALS);
+        Quantities.write(out, Tag.FILL_QTY, trade.size())
                 .character(Tag.FILL_LIQUIDITY_IND, trade.maker() ? '1' : '2')
                 .decimal(Tag.FILL_FEE, trade.feeMicros(), Dialect.MONEY_DECIMALS)
                 .micros(Tag.FILL_TIME, trade.atMicros())
@@ -107,7 +106,7 @@ final class TradeCodec {
                 .number(Tag.NO_FILLS, page.trades().size());
         for (Reply.Corrected each : page.trades()) {
             writeEntry(out, each.trade());
-            out.text(Tag.CL_ORD_ID, each.id()).number(Tag.CUM_QTY, each.filled());
+            Quantities.write(out.text(Tag.CL_ORD_ID, each.id()), Tag.CUM_QTY, each.filled());
         }
         return out;
     }

@@ -136,6 +136,11 @@ class FeedTest {
         }
 
         @Override
+        public void resolved(int key, int payout) {
+            impossible |= key != 7 || payout < 0 || payout > 10_000;
+        }
+
+        @Override
         public void terms(int key, ListedTerms listed) {
             heard.add(key + " " + listed);
         }

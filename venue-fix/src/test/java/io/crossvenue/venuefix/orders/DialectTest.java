@@ -23,7 +23,7 @@ class DialectTest {
     private static final Reply.Listed CANCELLED =
             new Reply.Listed("A-1", "C0", false, State.CANCELLED, 40, 0, Reason.REQUESTED);
     private static final List<Request> REQUESTS = List.of(
-            new Request.NewOrder("A-1", "C0", true, 5000, 60, true, AT),
+            new Request.NewOrder("A-1", "C0", true, 5000, 60_00, true, AT),
             new Request.NewOrder("A-2", "Zürich=rain", false, 9999, 1_000_000_000, false, 0),
             new Request.Cancel("A-1", "C0", false),
             new Request.Query("A-1", "C0", true, Long.MAX_VALUE),
@@ -53,6 +53,15 @@ class DialectTest {
                 .contains("|35=D|", "|11=A-1|55=C0|54=1|", "|38=60|40=2|44=0.5000|59=3|62=20300101-00:01:01.000007|");
         assertThat(DialectPair.text(line.venue.drain()))
                 .contains("|35=8|", "|150=I|", "|39=8|", "|103=5|", "|17=0|", "|790=5|");
+    }
+
+    @Test
+    void aSizeHasDecimalsOnlyIfItIsNotWhole() {
+        DialectPair line = DialectPair.loggedOn();
+        line.session.send(new Request.Reduce("A-1", "C0", true, 12_05));
+        line.session.send(new Request.Reduce("A-1", "C0", true, 12_00));
+
+        assertThat(DialectPair.text(line.desk.drain())).contains("|38=12.05|", "|38=12|");
     }
 
     @Test
@@ -110,13 +119,13 @@ class DialectTest {
     @CsvSource({
         "0.5, -10, 0, 10",
         "0.5, 0, 0, 10",
-        "0.5, 9.5, 0, 10",
+        "0.5, 9.555, 0, 10",
         "0.50001, 10, 0, 10",
         "999999, 10, 0, 10",
         "0.5, 10, 100000000000000, 10",
         "0.5, 10, 0.0000001, 10",
         "0.5, 10, 0, -10",
-        "0.5, 10, 0, 9.5"
+        "0.5, 10, 0, 9.555"
     })
     void figuresThatCannotBeReadReachTheRouterAsImpossibleOnes(String price, String size, String fee, String filled) {
         DialectPair line = DialectPair.loggedOn();
@@ -140,7 +149,7 @@ class DialectTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"9.5", "-10", "99999999999999"})
+    @ValueSource(strings = {"9.555", "-10", "99999999999999"})
     void soDoSizesInANotFoundAReductionAndAList(String size) {
         DialectPair line = DialectPair.loggedOn();
         String child = "|11=A-1|60=20300101-00:00:00|779=20300101-00:00:00|14=" + size + "|";

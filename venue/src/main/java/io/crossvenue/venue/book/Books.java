@@ -2,21 +2,23 @@ package io.crossvenue.venue.book;
 
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Every contract's book, and whether it trades here. */
+/** Every contract's book, and whether it trades here. Sizes are in hundredths of a contract. */
 public final class Books {
     /** What a contract pays, in the unit of prices. A price lies strictly between 0 and this. */
     public static final int DOLLAR = 10_000;
 
-    public static final long SIZE_MAX = 1_000_000_000;
+    public static final long SIZE_MAX = 1_000_000_000 * Quantities.ONE;
 
     private final BookSide[] sides;
     private final Trading[] trading;
     private final Listings listings;
+    private final long step;
     private final List<BookSide.Watcher> watchers = new ArrayList<>();
 
     public Books(VenueConfig config, IntPredicate listed, BookSide.Watcher watcher) {
@@ -25,6 +27,7 @@ public final class Books {
         watchers.add(watcher);
         trading = new Trading[config.contracts()];
         Arrays.setAll(trading, contract -> listed.test(contract) ? Trading.OPEN : Trading.UNLISTED);
+        step = config.venue().step();
         listings = new Listings(config.venue());
     }
 
@@ -50,6 +53,11 @@ public final class Books {
 
     public void markClosed(int contract) {
         trading[contract] = Trading.CLOSED;
+    }
+
+    /** Every size is a multiple of this. */
+    public long step() {
+        return step;
     }
 
     public Listings listings() {

@@ -4,6 +4,7 @@ import io.crossvenue.venue.config.Fee;
 import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ public final class Listings {
     }
 
     Listings(VenueSettings venue) {
-        usual = new Terms(tenThousandths(venue.tick()), 1, null);
+        usual = new Terms(tenThousandths(venue.tick()), venue.step(), null);
     }
 
     /** A contract of -1 has the venue's terms. */
@@ -67,7 +68,7 @@ public final class Listings {
         Terms old = of(contract);
         Terms changed = new Terms(
                 change.tick() == null ? old.tick : tenThousandths(change.tick()),
-                Objects.requireNonNullElse(change.minSize(), old.minSize),
+                change.minSize() == null ? old.minSize : change.minSize() * Quantities.ONE,
                 change.fee() == null ? old.fee : change.fee());
         if (marketQuotes && usual.tick % changed.tick != 0) {
             throw new IllegalArgumentException(

@@ -35,7 +35,8 @@ public final class Matcher {
             int price = side.price(0);
             if (realShare < 1 && price != lastThinned) {
                 lastThinned = price;
-                long real = (long) ((double) side.others(0) * realShare);
+                long steps = side.others(0) / books.step();
+                long real = books.step() * (long) ((double) steps * realShare);
                 others.lost(contract, !order.buy(), price, side.others(0) - real);
                 side.setOthers(price, real);
             } else if (side.frontChild() != null) {

@@ -33,6 +33,16 @@ final class Checks {
                 key + " may have " + decimals + " decimals at most, not " + value);
     }
 
+    static void cash(@Nullable BigDecimal dollars) {
+        if (dollars != null) {
+            decimal("cash", dollars, 6, 0, 1e12);
+        }
+    }
+
+    static void password(@Nullable String text) {
+        require(text == null || text.matches("[ -~]{1,254}"), "password must be 1 to 254 printable ASCII characters");
+    }
+
     static void millis(String key, @Nullable Double value) {
         within(key, value, 0, 3_600_000);
     }

@@ -2,6 +2,7 @@ package io.crossvenue.venue.config;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Objects;
@@ -23,7 +24,7 @@ public record Fee(
         Checks.decimal("roundTo", roundTo, 6, 0.000001, 1);
     }
 
-    /** The fee for one fill, in millionths of a dollar, at a price in ten-thousandths. A rebate is negative. */
+    /** One fill's fee in millionths of a dollar, for a price in ten-thousandths and a size in hundredths. A rebate is negative. */
     public long chargeMicros(int price, long size, boolean asMaker) {
         Terms terms = asMaker ? maker : taker;
         BigDecimal p = BigDecimal.valueOf(price, 4);
@@ -32,7 +33,7 @@ public record Fee(
                 .add(terms.notional)
                 .multiply(p)
                 .add(terms.flat)
-                .multiply(BigDecimal.valueOf(size))
+                .multiply(Quantities.contracts(size))
                 .divide(roundTo, 0, rounding.mode())
                 .multiply(roundTo)
                 .movePointRight(6)

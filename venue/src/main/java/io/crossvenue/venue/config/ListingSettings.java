@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The terms of one contract on one venue. Those that are absent stay as they were, which at first is the venue's own.
  *
- * @param minSize the least size of an order that is to rest
+ * @param minSize the least size of an order that is to rest, in contracts
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ListingSettings(

@@ -1,6 +1,7 @@
 package io.crossvenue.venue.config;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.List;
@@ -27,10 +28,18 @@ public record OtherOrders(List<Order> bids, List<Order> asks) {
     /** Written as {@code ["0.48", 100]}. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     public record Order(
-            @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal price, long size) {
+            @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal price, BigDecimal size) {
         public Order {
             Checks.decimal("price", price, 4, 0.0001, 0.9999);
-            Checks.within("size", size, 1, 1e9);
+            Checks.decimal("size", size, 2, 0.01, 1e9);
+        }
+
+        public Order(BigDecimal price, long contracts) {
+            this(price, BigDecimal.valueOf(contracts));
+        }
+
+        public long hundredths() {
+            return Quantities.of(size);
         }
 
         public int tenThousandths() {

@@ -1,9 +1,11 @@
 package io.crossvenue.venue.config;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
-/** The settings that can change while a venue runs. Absent ones stay as they are. */
+/** The settings that can change while a venue runs. Absent ones stay as they are. {@code cash} sets the balance, once. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record SettingsChange(
         @Nullable Latency latencyMs,
@@ -11,19 +13,30 @@ public record SettingsChange(
         @Nullable Double statusLagMs,
         @Nullable Double messagesPerSec,
         @Nullable Fee fee,
-        @Nullable Double reportLagMs) {
+        @Nullable Double reportLagMs,
+
+        @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable
+        BigDecimal cash,
+
+        @Nullable String password) {
     public SettingsChange {
         Checks.millis("feedLagMs", feedLagMs);
         Checks.millis("statusLagMs", statusLagMs);
         Checks.millis("reportLagMs", reportLagMs);
+        Checks.cash(cash);
+        Checks.password(password);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
     }
 
     public static SettingsChange ofStatusLag(double millis) {
-        return new SettingsChange(null, null, millis, null, null, null);
+        return new SettingsChange(null, null, millis, null, null, null, null, null);
     }
 
     public static SettingsChange ofReportLag(double millis) {
-        return new SettingsChange(null, null, null, null, null, millis);
+        return new SettingsChange(null, null, null, null, null, millis, null, null);
+    }
+
+    public static SettingsChange ofPassword(String password) {
+        return new SettingsChange(null, null, null, null, null, null, null, password);
     }
 }

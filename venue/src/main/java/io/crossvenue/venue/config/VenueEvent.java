@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(name = "settings", value = VenueEvent.SetSettings.class),
     @JsonSubTypes.Type(name = "listing", value = VenueEvent.SetListing.class),
     @JsonSubTypes.Type(name = "close", value = VenueEvent.Close.class),
+    @JsonSubTypes.Type(name = "resolve", value = VenueEvent.Resolve.class),
     @JsonSubTypes.Type(name = "venueCut", value = VenueEvent.Cut.class),
     @JsonSubTypes.Type(name = "venueStall", value = VenueEvent.Stall.class),
     @JsonSubTypes.Type(name = "venueHalt", value = VenueEvent.Halt.class),
@@ -90,6 +91,16 @@ public sealed interface VenueEvent {
         }
     }
 
+    /** Closes a contract, and pays so much for each YES. A second one corrects the payout. */
+    record Resolve(
+            String contract,
+            @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal payout) implements VenueEvent {
+        public Resolve {
+            Checks.present("contract", contract);
+            Checks.decimal("payout", payout, 4, 0, 1);
+        }
+    }
+
     /** Drops order connections and refuses logons. */
     record Cut(@Nullable Double forSec) implements Lasting {
         public Cut {
@@ -128,6 +139,7 @@ public sealed interface VenueEvent {
      * Shows an order on the feed that is in no book, so that nobody can trade with it.
      *
      * @param price absent for a tick better than the best on its side, or for that best if the spread has no room
+     * @param size in contracts
      */
     record Phantom(
             String contract,
@@ -168,6 +180,6 @@ public sealed interface VenueEvent {
         }
     }
 
-    /** Ends every event still in force. Jumps, closes and listings' terms stay. */
+    /** Ends every event still in force. Jumps, closes, payouts, balances and listings' terms stay. */
     record Undo() implements VenueEvent {}
 }

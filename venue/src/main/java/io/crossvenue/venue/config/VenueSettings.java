@@ -3,6 +3,7 @@ package io.crossvenue.venue.config;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.Objects;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param listings by symbol, for those whose terms are not the venue's own
  * @param feedEveryMs the least time between two batches of changes on the feed
  * @param reportLagMs how long reports are held before they leave, so that the feed can show a trade first
+ * @param sizeStep 1 or 0.01, in contracts
+ * @param cash the desk's opening balance; absent for a venue that takes any order
+ * @param sessions the most order sessions at once, and the most feeds; absent for no limit
+ * @param password what a logon must give; absent for none
  * @param expiry what it makes of an order's own expiry
  * @param reduces whether an order can be made smaller and keep its place
  */
@@ -39,7 +44,14 @@ public record VenueSettings(
         double feedEveryMs,
         Expiry expiry,
         boolean reduces,
-        double reportLagMs) {
+        double reportLagMs,
+        @JsonFormat(shape = JsonFormat.Shape.STRING) BigDecimal sizeStep,
+
+        @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable
+        BigDecimal cash,
+
+        @Nullable Integer sessions,
+        @Nullable String password) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -50,6 +62,13 @@ public record VenueSettings(
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
         listings = Objects.requireNonNullElse(listings, Map.of());
         expiry = Objects.requireNonNullElse(expiry, Expiry.NONE);
+        sizeStep = Objects.requireNonNullElse(sizeStep, BigDecimal.ONE);
+        Checks.require(
+                sizeStep.compareTo(BigDecimal.ONE) == 0 || sizeStep.compareTo(new BigDecimal("0.01")) == 0,
+                "sizeStep must be 1 or 0.01, not " + sizeStep);
+        Checks.cash(cash);
+        Checks.password(password);
+        Checks.within("sessions", sessions, 1, 1000);
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
         Checks.millis("feedLagMs", feedLagMs);
         Checks.within("feedEveryMs", feedEveryMs, 0, 100);
@@ -91,10 +110,19 @@ public record VenueSettings(
                 0,
                 Expiry.NONE,
                 false,
-                0);
+                0,
+                BigDecimal.ONE,
+                null,
+                null,
+                null);
     }
 
-    /** These settings, with the keys that the change gives replaced. */
+    /** The size step, in hundredths of a contract. */
+    public long step() {
+        return Quantities.of(sizeStep);
+    }
+
+    /** These settings, with the keys that the change gives replaced. The opening balance stays. */
     public VenueSettings with(SettingsChange change) {
         return new VenueSettings(
                 finality,
@@ -114,7 +142,11 @@ public record VenueSettings(
                 feedEveryMs,
                 expiry,
                 reduces,
-                Objects.requireNonNullElse(change.reportLagMs(), reportLagMs));
+                Objects.requireNonNullElse(change.reportLagMs(), reportLagMs),
+                sizeStep,
+                cash,
+                sessions,
+                change.password() == null ? password : change.password());
     }
 
     /** When the venue's "not found" is final. */

@@ -1,5 +1,6 @@
 package io.crossvenue.venue.engine;
 
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.child.CorrectionLog;
@@ -8,9 +9,12 @@ import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The faults that change a fill some time after it: a bust, and a corrected price. Neither changes the child's cumulative
@@ -24,14 +28,21 @@ final class Corrector {
 
     private final Context context;
     private final Books books;
+    private final Account account;
     private final Recorder recorder;
     private final BiConsumer<VenueChild, Reply.Trade> report;
     private final RandomGenerator draws;
     private CorrectionLog log = new CorrectionLog();
 
-    Corrector(Context context, Books books, Recorder recorder, BiConsumer<VenueChild, Reply.Trade> report) {
+    Corrector(
+            Context context,
+            Books books,
+            Account account,
+            Recorder recorder,
+            BiConsumer<VenueChild, Reply.Trade> report) {
         this.context = context;
         this.books = books;
+        this.account = account;
         this.recorder = recorder;
         this.report = report;
         draws = context.random("corrections");
@@ -47,7 +58,7 @@ final class Corrector {
 
     void filled(VenueChild child, VenueFill fill) {
         if (strikes(Fault.BUST)) {
-            later(child, fill, true);
+            later(child, fill, null);
         } else if (strikes(Fault.PRICE_CORRECTION)) {
             improve(child, fill);
         }
@@ -59,11 +70,11 @@ final class Corrector {
         Listings.Terms terms = books.listings().of(child.contract());
         if (terms.validPrice(price)) {
             long feeMicros = terms.chargeMicros(context.settings().fee(), price, fill.size(), fill.maker());
-            if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size()) {
+            if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size() / Quantities.ONE) {
                 later(
                         child,
-                        new VenueFill(fill.number(), fill.atMicros(), price, fill.size(), feeMicros, fill.maker()),
-                        false);
+                        fill,
+                        new VenueFill(fill.number(), fill.atMicros(), price, fill.size(), feeMicros, fill.maker()));
             }
         }
     }
@@ -73,15 +84,22 @@ final class Corrector {
         return share > 0 && draws.nextDouble() < share;
     }
 
-    private void later(VenueChild child, VenueFill fill, boolean bust) {
+    /** Without a new price, it is a bust. */
+    private void later(VenueChild child, VenueFill fill, @Nullable VenueFill repriced) {
+        boolean bust = repriced == null;
         long holdNs = Context.nanos(context.inForce().faults().lateMsAt(draws.nextDouble()));
         context.loop().schedule(holdNs, () -> {
             String venue = context.config().name();
             long now = context.clock().now();
-            Reply.Trade trade =
-                    fill.asTrade(venue).corrected(new Reply.Correction(venue + "-c" + (log.size() + 1), bust, now));
+            Reply.Trade trade = Objects.requireNonNullElse(repriced, fill)
+                    .asTrade(venue)
+                    .corrected(new Reply.Correction(venue + "-c" + (log.size() + 1), bust, now));
             context.host().count(bust ? Fault.BUST : Fault.PRICE_CORRECTION);
             log.add(child.session(), new CorrectionLog.Entry(child.id(), trade, now));
+            account.unbook(child.contract(), child.order().buy(), fill);
+            if (repriced != null) {
+                account.book(child.contract(), child.order().buy(), repriced);
+            }
             recorder.correction(child, trade);
             report.accept(child, trade);
         });

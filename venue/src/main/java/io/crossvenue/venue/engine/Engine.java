@@ -1,5 +1,6 @@
 package io.crossvenue.venue.engine;
 
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
@@ -39,6 +40,7 @@ public final class Engine {
     private final Matcher matcher;
     private final Recorder recorder;
     private final FinishedChildren finished;
+    private final Account account;
     private final Corrector corrector;
     private final ExpiryTimer expiries;
     private final BiConsumer<VenueChild, EngineReport> unasked;
@@ -55,6 +57,7 @@ public final class Engine {
             Matcher.OtherFirms others,
             Recorder recorder,
             FinishedChildren finished,
+            Account account,
             BiConsumer<VenueChild, EngineReport> unasked) {
         this.context = context;
         this.books = books;
@@ -62,8 +65,9 @@ public final class Engine {
         this.matcher = new Matcher(books, this::filled, this::expireIfDue, others);
         this.recorder = recorder;
         this.finished = finished;
+        this.account = account;
         this.unasked = unasked;
-        corrector = new Corrector(context, books, recorder, this::corrected);
+        corrector = new Corrector(context, books, account, recorder, this::corrected);
     }
 
     public Matcher matcher() {
@@ -130,6 +134,9 @@ public final class Engine {
     /** Returns all the reports that the child's arrival causes. */
     public List<EngineReport> enter(VenueChild child, double realShare) {
         Reason objection = objection(child);
+        if (objection == Reason.NONE && !account.covers(child, feeToCover(child))) {
+            objection = Reason.NO_FUNDS;
+        }
         if (objection != Reason.NONE) {
             return List.of(reject(child, objection));
         }
@@ -180,6 +187,7 @@ public final class Engine {
         }
         sideOf(child).reduce(child, child.history().size() - reduce.size());
         child.history().reduceTo(reduce.size());
+        account.hold(child, feeToCover(child));
         recorder.reduce(child);
         return new EngineReport(
                 new Reply.Reduced(
@@ -196,6 +204,7 @@ public final class Engine {
         }
         boolean valid = context.settings().reduces()
                 && reduce.size() > child.history().filled()
+                && reduce.size() % books.step() == 0
                 && reduce.size() <= child.history().size()
                 && reduce.size() >= books.listings().of(child.contract()).minSize();
         return valid ? Reason.NONE : Reason.INVALID;
@@ -255,6 +264,7 @@ public final class Engine {
         if (!terms.validPrice(order.price())
                 || !context.settings().expiry().takes(order.expireMicros())
                 || order.size() < (order.immediate() ? 1 : terms.minSize())
+                || order.size() % books.step() != 0
                 || order.size() > Books.SIZE_MAX) {
             return Reason.INVALID;
         }
@@ -301,10 +311,13 @@ public final class Engine {
                 .chargeMicros(context.settings().fee(), price, size, maker);
         VenueFill fill = new VenueFill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
+        account.book(child.contract(), child.order().buy(), fill);
         recorder.fill(child, fill);
         corrector.filled(child, fill);
         if (child.history().left() == 0) {
             finish(child, State.FILLED, Reason.NONE, fill.atMicros());
+        } else if (maker) {
+            account.hold(child, feeToCover(child));
         }
         EngineReport report = report(
                 child, child.history().state(), fill.asTrade(context.config().name()), Reason.NONE);
@@ -315,6 +328,17 @@ public final class Engine {
         }
     }
 
+    /** A taker's fee on all that is left of the child. */
+    private long feeToCover(VenueChild child) {
+        return books.listings()
+                .of(child.contract())
+                .chargeMicros(
+                        context.settings().fee(),
+                        child.order().price(),
+                        child.history().left(),
+                        false);
+    }
+
     private void corrected(VenueChild child, Reply.Trade trade) {
         unasked.accept(
                 child,
@@ -323,6 +347,7 @@ public final class Engine {
 
     private void rest(VenueChild child) {
         open.put(child.id(), child);
+        account.hold(child, feeToCover(child));
         expiries.add(child);
         openOf(child.session()).put(child.arrival(), child);
         sideOf(child).add(child.order().price(), child, child.history().left());
@@ -346,6 +371,7 @@ public final class Engine {
         child.history().end(state, reason, atMicros);
         recorder.done(child, reason);
         open.remove(child.id(), child);
+        account.release(child);
         expiries.remove(child);
         openOf(child.session()).remove(child.arrival());
         finished.add(child);

@@ -9,6 +9,9 @@ final class Changes {
     /** No level has this price, so it marks a contract's close. */
     private static final int CLOSE = 0;
 
+    /** Nor this, so it marks a payout, which stands in place of the size. */
+    private static final int PAYOUT = 10_000;
+
     private long[] packed;
     private int used;
 
@@ -32,6 +35,10 @@ final class Changes {
         addLevel(contract, false, CLOSE, 0);
     }
 
+    void addPayout(int contract, int payout) {
+        addLevel(contract, false, PAYOUT, payout);
+    }
+
     int contract(int change) {
         return (int) (packed[2 * change] >>> 32);
     }
@@ -40,6 +47,8 @@ final class Changes {
         int priceAndSide = (int) packed[2 * change];
         if (priceAndSide >> 1 == CLOSE) {
             to.reset(key, Trading.CLOSED);
+        } else if (priceAndSide >> 1 == PAYOUT) {
+            to.resolved(key, (int) packed[2 * change + 1]);
         } else {
             to.level(key, (priceAndSide & 1) == 1, priceAndSide >> 1, packed[2 * change + 1]);
         }

@@ -12,6 +12,7 @@ import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +38,7 @@ public final class Feed implements BookSide.Watcher {
     private final FeedServer server;
     private final DelayLine lag;
     private final Deque<Wanted> wanted = new ArrayDeque<>();
+    private final Map<Integer, Integer> payouts = new HashMap<>();
     private final AtomicLong unpublished = new AtomicLong();
     private Changes changes = new Changes(0);
     private long updates;
@@ -51,7 +53,8 @@ public final class Feed implements BookSide.Watcher {
         books = new Books(context.config(), listed, this);
         phantoms = new Phantoms(context, books, this);
         serverLoop = context.host().newLoop(context.config().name() + "-feed");
-        server = new FeedServer(this, context.config().contracts());
+        server = new FeedServer(
+                this, context.config().contracts(), context.config().venue().sessions());
         sealedNs = context.loop().nowNs();
         lag = new DelayLine(serverLoop, true);
     }
@@ -96,6 +99,12 @@ public final class Feed implements BookSide.Watcher {
 
     public void closed(int contract) {
         changes.addClose(contract);
+        sealSoon();
+    }
+
+    public void resolved(int contract, int payout) {
+        payouts.put(contract, payout);
+        changes.addPayout(contract, payout);
         sealSoon();
     }
 
@@ -154,6 +163,8 @@ public final class Feed implements BookSide.Watcher {
                 }
             }
             phantoms.addEmptyLevels(want.contract, levels);
+        } else if (payouts.containsKey(want.contract)) {
+            levels.addPayout(want.contract, payouts.get(want.contract));
         }
         return new FeedBatch.Snapshot(
                 want.subscriber,

@@ -3,6 +3,7 @@ package io.crossvenue.venue.feed;
 import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +14,11 @@ final class FeedServer {
     private final Feed feed;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final @Nullable Route[] routes;
+    private final int subscribersMax;
     private boolean frozen;
 
-    FeedServer(Feed feed, int contracts) {
+    FeedServer(Feed feed, int contracts, @Nullable Integer sessions) {
+        subscribersMax = Objects.requireNonNullElse(sessions, SUBSCRIBERS_MAX);
         this.feed = feed;
         routes = new Route[contracts];
     }
@@ -23,7 +26,7 @@ final class FeedServer {
     void joined(Subscriber subscriber) {
         subscribers.add(subscriber);
         subscriber.mute(frozen);
-        if (subscribers.size() > SUBSCRIBERS_MAX) {
+        if (subscribers.size() > subscribersMax) {
             subscriber.close("too many subscribers");
         }
     }
@@ -83,6 +86,8 @@ final class FeedServer {
         }
         if (snapshot.trading() == Trading.OPEN) {
             subscriber.terms(snapshot.key(), snapshot.terms());
+        }
+        if (snapshot.trading() != Trading.UNLISTED) { // A closed contract may yet be resolved.
             int contract = snapshot.contract();
             if (!subscriber.contracts.add(contract)) {
                 unroute(contract, route -> route.subscriber.equals(subscriber) && route.key == snapshot.key());

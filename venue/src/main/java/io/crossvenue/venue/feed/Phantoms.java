@@ -5,6 +5,7 @@ import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,7 +42,10 @@ public final class Phantoms {
         sizes = new LinkedHashMap<>();
         for (VenueEvent.Phantom event : events) {
             int price = tenThousandths(Objects.requireNonNull(event.price()));
-            sizes.merge(new Level(context.contract(event.contract()), event.bid(), price), event.size(), Long::sum);
+            sizes.merge(
+                    new Level(context.contract(event.contract()), event.bid(), price),
+                    event.size() * Quantities.ONE,
+                    Long::sum);
         }
         Stream.concat(before.keySet().stream(), sizes.keySet().stream())
                 .distinct()

@@ -62,10 +62,25 @@ public final class Sessions {
         if (!Dialect.speaks(logon)) {
             return "DefaultApplVerID (1137) must be 9";
         }
+        String password = context.settings().password();
+        if (password != null
+                && !(logon.has(Tag.PASSWORD) && logon.text(Tag.PASSWORD).equals(password))) {
+            return "wrong password";
+        }
         if (byName.size() == SESSIONS_MAX && !byName.containsKey(name)) {
             return "too many sessions";
         }
+        Integer most = context.settings().sessions();
+        if (most != null && current(name) == null && connectedCount() >= most) {
+            return "the account already has " + most + " of " + most + " order sessions";
+        }
         boolean oldWins = context.settings().secondLogon() == VenueSettings.SecondLogon.REFUSED;
         return old != null && oldWins && old.fix.silentNs() < OLD_CONNECTION_WINS_NS ? "already logged on" : null;
+    }
+
+    private long connectedCount() {
+        return byName.values().stream()
+                .filter(session -> session.current() != null)
+                .count();
     }
 }

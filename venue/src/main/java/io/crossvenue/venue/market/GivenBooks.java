@@ -32,8 +32,12 @@ public final class GivenBooks {
                     context.config().contractName(contract) + " does not trade on this venue");
         }
         Listings.Terms terms = books.listings().of(contract);
-        Stream.concat(orders.bids().stream(), orders.asks().stream())
-                .forEach(order -> terms.requireValid(order.tenThousandths()));
+        Stream.concat(orders.bids().stream(), orders.asks().stream()).forEach(order -> {
+            terms.requireValid(order.tenThousandths());
+            if (order.hundredths() % books.step() != 0) {
+                throw new IllegalArgumentException("size " + order.size() + " is not whole, and sizeStep is 1");
+            }
+        });
         makers.leave(contract);
         orders.bids().forEach(order -> add(contract, true, order));
         orders.asks().forEach(order -> add(contract, false, order));
@@ -53,7 +57,7 @@ public final class GivenBooks {
     private void add(int contract, boolean bid, OtherOrders.Order order) {
         int price = order.tenThousandths();
         if (!context.inForce().halted() || !books.side(contract, !bid).reachedBy(price)) {
-            books.side(contract, bid).add(price, null, matcher.take(contract, bid, price, order.size()));
+            books.side(contract, bid).add(price, null, matcher.take(contract, bid, price, order.hundredths()));
         }
     }
 }

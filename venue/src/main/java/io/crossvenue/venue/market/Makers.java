@@ -44,7 +44,7 @@ public final class Makers implements Matcher.OtherFirms {
         random = context.random("quotes");
         reshapes = context.random("spreads");
         reactions = context.random("reactions");
-        shape = new Shape(context.config().market(), books.listings().usualTick(), random, reshapes);
+        shape = new Shape(context.config().market(), books.listings().usualTick(), books.step(), random, reshapes);
         quotes = new Quotes[context.config().contracts()];
         ladders = new QuoteLadder[2 * quotes.length];
     }

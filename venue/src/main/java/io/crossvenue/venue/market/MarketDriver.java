@@ -16,7 +16,7 @@ import java.util.random.RandomGenerator;
  *
  * <p>Each venue quotes {@code levels} prices a side, about a cent apart, around the fair price plus an offset of its
  * own. It follows a move after its latency, and on a quarter of moves draws a new offset and spread. A level is
- * several orders, 3% of them for one or two contracts. Rivals send immediate orders with a median size of 300 and a
+ * several orders, 3% of them for one or two size steps. Rivals send immediate orders with a median size of 300 and a
  * p99 of 12,000. If moves, trades and refills alone exceed the share, the venue makes more updates than asked.
  */
 public final class MarketDriver {

@@ -18,7 +18,7 @@ final class QuoteLadder {
     private final Shape shape;
     private final Poster poster;
     /** The fields of each level side by side, which makes an update one cache miss instead of three. */
-    private final int[] levels;
+    private final long[] levels;
 
     private int touch;
 
@@ -29,7 +29,7 @@ final class QuoteLadder {
         this.book = book;
         this.shape = shape;
         this.poster = poster;
-        levels = new int[FIELDS * shape.levels];
+        levels = new long[FIELDS * shape.levels];
         touch = phase - (shape.levels + 2) * shape.step;
     }
 
@@ -67,13 +67,13 @@ final class QuoteLadder {
     /** Changes a level's size a little, or now and then entirely. One that has been emptied waits for its refill. */
     void churn(int level, boolean renew) {
         int at = FIELDS * level;
-        int missing = levels[at + MISSING];
+        long missing = levels[at + MISSING];
         if (levels[at + QUOTED] > missing && Books.inRange(price(level))) {
             if (renew && missing == 0) {
                 levels[at + USUAL] = shape.levelSize();
             }
-            int size = Math.max(missing + 1, shape.near(levels[at + USUAL]));
-            levels[at + QUOTED] = size == levels[at + QUOTED] ? size + 1 : size;
+            long size = Math.max(missing + shape.sizeStep, shape.near(levels[at + USUAL]));
+            levels[at + QUOTED] = size == levels[at + QUOTED] ? size + shape.sizeStep : size;
             // A level that is already showing crosses nothing, so the other side need not be looked at.
             book.setOthers(price(level), levels[at + QUOTED] - missing);
         }
@@ -81,13 +81,13 @@ final class QuoteLadder {
 
     /** Notes size that has already left the book. */
     void lose(int price, long size) {
-        levels[FIELDS * level(price) + MISSING] += (int) size;
+        levels[FIELDS * level(price) + MISSING] += size;
     }
 
     void refill(int price, long size) {
         int level = level(price);
         if (level >= 0 && level < shape.levels && levels[FIELDS * level + MISSING] > 0) {
-            levels[FIELDS * level + MISSING] -= (int) Math.min(size, levels[FIELDS * level + MISSING]);
+            levels[FIELDS * level + MISSING] -= Math.min(size, levels[FIELDS * level + MISSING]);
             show(level);
         }
     }

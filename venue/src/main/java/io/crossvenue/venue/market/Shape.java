@@ -3,9 +3,10 @@ package io.crossvenue.venue.market;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.config.MarketSettings;
 import io.crossvenue.venue.random.LogNormal;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.util.random.RandomGenerator;
 
-/** The distributions that a market's settings stand for, on one venue's ticks. Prices are in ten-thousandths. */
+/** The distributions that a market's settings stand for, on one venue's ticks. Prices are in ten-thousandths, and sizes in hundredths. */
 final class Shape {
     static final int CENT = 100;
     /** With a median of 685, this puts a tenth of levels over 6,000. */
@@ -26,6 +27,8 @@ final class Shape {
     /** The distance between levels. */
     final int step;
 
+    final long sizeStep;
+
     private final RandomGenerator random;
     /** Where quotes stand has its own stream, so that it does not depend on what the desk takes. */
     private final RandomGenerator placing;
@@ -34,9 +37,10 @@ final class Shape {
     private final LogNormal spreads;
     private final double offsetSigma;
 
-    Shape(MarketSettings market, int tick, RandomGenerator random, RandomGenerator placing) {
+    Shape(MarketSettings market, int tick, long sizeStep, RandomGenerator random, RandomGenerator placing) {
         this.placing = placing;
         this.tick = tick;
+        this.sizeStep = sizeStep;
         this.random = random;
         levels = market.levels();
         step = tick * Math.max(1, Math.round((float) CENT / tick));
@@ -47,13 +51,14 @@ final class Shape {
         offsetSigma = Math.sqrt(Math.max(0, sigma * sigma - step * step / 12.0));
     }
 
-    int levelSize() {
-        return (int) levelSizes.sampleSize(random, LEVEL_MAX);
+    long levelSize() {
+        return size(levelSizes, random, LEVEL_MAX);
     }
 
     /** A size within a tenth of this one. */
-    int near(int size) {
-        return (int) Math.round(size * (0.9 + 0.2 * random.nextDouble()));
+    long near(long size) {
+        long steps = size / sizeStep;
+        return Math.round((double) steps * (0.9 + 0.2 * random.nextDouble())) * sizeStep;
     }
 
     double spread() {
@@ -71,7 +76,7 @@ final class Shape {
     }
 
     long takerSize(RandomGenerator rivals) {
-        return RIVAL_ORDERS.sampleSize(rivals, RIVAL_ORDER_MAX);
+        return size(RIVAL_ORDERS, rivals, RIVAL_ORDER_MAX);
     }
 
     /** How far beyond the fair price a rival's limit lies: as far as the desk's own default. */
@@ -79,10 +84,16 @@ final class Shape {
         return (int) (spreads.median() / 2) + CENT + rivals.nextInt(RIVAL_REACH + 1);
     }
 
-    /** Some resting orders are for a contract or two, where rounding makes the fee highest. */
+    /** Some resting orders are for a size step or two, where rounding makes the fee highest. */
     long restingSize(RandomGenerator pieces) {
         return pieces.nextDouble() < TINY_ORDER_SHARE
-                ? 1 + pieces.nextInt(2)
-                : RIVAL_ORDERS.sampleSize(pieces, RIVAL_ORDER_MAX);
+                ? (1 + pieces.nextInt(2)) * sizeStep
+                : size(RIVAL_ORDERS, pieces, RIVAL_ORDER_MAX);
+    }
+
+    private long size(LogNormal contracts, RandomGenerator draws, long contractsMax) {
+        long stepsEach = Quantities.ONE / sizeStep;
+        long steps = Math.round(contracts.sample(draws) * (double) stepsEach);
+        return Math.max(1, Math.min(contractsMax * stepsEach, steps)) * sizeStep;
     }
 }

@@ -3,16 +3,20 @@ package io.crossvenue.venue.record;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.venue.account.Account;
+import io.crossvenue.venue.child.ChildHistory;
 import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -20,6 +24,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.agrona.collections.IntArrayList;
 
 /** What a venue knew when it last stopped, read back from its record. A last line that was cut short is removed. */
 public final class RecordReplay {
@@ -27,6 +34,12 @@ public final class RecordReplay {
 
     private final Context context;
     private final FinishedChildren finished;
+    private final Account account;
+
+    /** By arrival, twice the contract, plus 1 for a buy. A correction's line gives neither. */
+    private final IntArrayList sides = new IntArrayList();
+
+    private final Map<Integer, Integer> payouts = new TreeMap<>();
     private final Map<Long, VenueChild> unfinished = new LinkedHashMap<>();
     private final Map<Long, VenueChild> resting = new LinkedHashMap<>();
     private final List<String> closed = new ArrayList<>();
@@ -34,8 +47,9 @@ public final class RecordReplay {
     private long lastArrival;
     private long lastFill;
 
-    /** Adds the children that had finished to {@code finished}. */
-    public RecordReplay(Context context, Disk.File file, FinishedChildren finished) {
+    /** Adds the children that had finished to {@code finished}, and books all that moved money in the account. */
+    public RecordReplay(Context context, Disk.File file, FinishedChildren finished, Account account) {
+        this.account = account;
         this.context = context;
         this.finished = finished;
         if (file.size() > 0) {
@@ -57,6 +71,11 @@ public final class RecordReplay {
 
     public List<String> closedContracts() {
         return closed;
+    }
+
+    /** By contract, in ten-thousandths of a dollar. */
+    public Map<Integer, Integer> payouts() {
+        return payouts;
     }
 
     public CorrectionLog corrections() {
@@ -111,13 +130,14 @@ public final class RecordReplay {
             }
             case "order" -> order(line, atMicros);
             case "rest" -> resting.put(child(line).arrival(), child(line));
-            case "reduce" ->
-                child(line).history().reduceTo(line.required("size").asLong());
+            case "reduce" -> child(line).history().reduceTo(size(line));
             case "fill" -> fill(line, atMicros);
             case "bust", "correct" -> correction(line, atMicros);
             case "done" ->
                 done(child(line), text(line, "status"), line.path("reason").asText(), atMicros);
             case "close" -> closed.add(text(line, "contract"));
+            case "resolve" -> resolve(line);
+            case "cash" -> account.setCash(new BigDecimal(text(line, "cash")));
             default -> {}
         }
     }
@@ -128,7 +148,7 @@ public final class RecordReplay {
                 text(line, "contract"),
                 text(line, "side").equals("buy"),
                 price(line),
-                line.required("size").asLong(),
+                size(line),
                 text(line, "timeInForce").equals("ioc"),
                 0,
                 false,
@@ -138,20 +158,55 @@ public final class RecordReplay {
                 lastArrival, text(line, "session"), VenueChild.NO_CONNECTION, order, context.contract(order.symbol()));
         child.history().enter(atMicros);
         unfinished.put(lastArrival, child);
+        sides.addInt(2 * child.contract() + (order.buy() ? 1 : 0));
     }
 
     private void fill(JsonNode line, long atMicros) {
         VenueFill fill = fillIn(line, atMicros);
         lastFill = fill.number();
-        child(line).history().add(fill);
+        VenueChild child = child(line);
+        child.history().add(fill);
+        account.book(child.contract(), child.order().buy(), fill);
     }
 
     private void correction(JsonNode line, long atMicros) {
-        Reply.Trade trade = fillIn(line, line.required("tradedAt").asLong())
+        VenueFill corrected = fillIn(line, line.required("tradedAt").asLong());
+        rebook(line, corrected);
+        Reply.Trade trade = corrected
                 .asTrade(context.config().name())
                 .corrected(new Reply.Correction(
                         text(line, "correctionId"), text(line, "event").equals("bust"), atMicros));
         corrections.add(text(line, "session"), new CorrectionLog.Entry(text(line, "id"), trade, atMicros));
+    }
+
+    private void rebook(JsonNode line, VenueFill corrected) {
+        long arrival = line.required("arrival").asLong();
+        if (arrival < 1 || arrival > sides.size()) {
+            throw new IllegalArgumentException("its child is not known");
+        }
+        int side = sides.getInt((int) arrival - 1);
+        VenueChild open = unfinished.get(arrival);
+        ChildHistory history = open == null ? finished.find(text(line, "id")) : open.history();
+        // A later child with the same id hides the one that traded. Only a new price then leaves the balance a little
+        // off.
+        VenueFill original = Stream.ofNullable(history)
+                .flatMap(found -> found.fillsAsOf(Long.MAX_VALUE).stream())
+                .filter(fill -> fill.number() == corrected.number())
+                .findFirst()
+                .orElse(corrected);
+        account.unbook(side >> 1, (side & 1) == 1, original);
+        if (text(line, "event").equals("correct")) {
+            account.book(side >> 1, (side & 1) == 1, corrected);
+        }
+    }
+
+    private void resolve(JsonNode line) {
+        int contract = context.contract(text(line, "contract"));
+        if (contract >= 0) {
+            int payout = Math.toIntExact(RecordFormat.scaled(text(line, "payout"), 4));
+            payouts.put(contract, payout);
+            account.resolve(contract, payout);
+        }
     }
 
     private static VenueFill fillIn(JsonNode line, long atMicros) {
@@ -160,7 +215,7 @@ public final class RecordReplay {
                 Long.parseLong(execId.substring(execId.lastIndexOf('-') + 1)),
                 atMicros,
                 price(line),
-                line.required("size").asLong(),
+                size(line),
                 RecordFormat.scaled(text(line, "fee"), 6),
                 text(line, "liquidity").equals("maker"));
     }
@@ -181,6 +236,10 @@ public final class RecordReplay {
             throw new IllegalArgumentException("its child is not open");
         }
         return child;
+    }
+
+    private static long size(JsonNode line) {
+        return Quantities.of(new BigDecimal(text(line, "size")));
     }
 
     private static int price(JsonNode line) {

@@ -10,12 +10,14 @@ import io.crossvenue.venue.config.Latency;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.runtime.InForce;
+import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Request;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -92,7 +94,7 @@ public final class Recorder {
             json.writeStringField("contract", best.symbol());
             json.writeStringField("side", best.bid() ? "buy" : "sell");
             json.writeStringField("price", RecordFormat.dollars(best.price(), 4));
-            json.writeNumberField("size", best.size());
+            size(best.size());
             json.writeStringField("fee", RecordFormat.dollars(best.feeMicros(), 6));
             json.writeStringField("worstFee", RecordFormat.dollars(best.worstFeeMicros(), 6));
             json.writeNumberField("from", best.fromMicros());
@@ -119,7 +121,7 @@ public final class Recorder {
             json.writeStringField("contract", order.symbol());
             json.writeStringField("side", order.buy() ? "buy" : "sell");
             json.writeStringField("price", RecordFormat.dollars(order.price(), 4));
-            json.writeNumberField("size", order.size());
+            size(order.size());
             json.writeStringField("timeInForce", order.immediate() ? "ioc" : order.expireMicros() == 0 ? "gtc" : "gtd");
             if (order.expireMicros() != 0) {
                 json.writeNumberField("expireTime", order.expireMicros());
@@ -143,10 +145,7 @@ public final class Recorder {
     }
 
     public void reduce(VenueChild child) {
-        line(
-                "reduce",
-                child,
-                () -> json.writeNumberField("size", child.history().size()));
+        line("reduce", child, () -> size(child.history().size()));
     }
 
     public void reductionRefused(String id, Reason reason) {
@@ -217,6 +216,20 @@ public final class Recorder {
         line("close", () -> json.writeStringField("contract", symbol));
     }
 
+    /** {@code netYes} is the desk's position, and {@code paidMicros} what the payout adds to its balance. */
+    public void resolved(String symbol, int payout, long netYes, long paidMicros) {
+        line("resolve", () -> {
+            json.writeStringField("contract", symbol);
+            json.writeStringField("payout", RecordFormat.dollars(payout, 4));
+            size(netYes);
+            json.writeStringField("paid", RecordFormat.dollars(paidMicros, 6));
+        });
+    }
+
+    public void cashSet(BigDecimal dollars) {
+        line("cash", () -> json.writeStringField("cash", dollars.toPlainString()));
+    }
+
     /** The book updates made since the last such line. */
     public void stats(long updates) {
         line("stats", () -> json.writeNumberField("updates", updates));
@@ -269,9 +282,13 @@ public final class Recorder {
     private void trade(Reply.Trade trade) throws IOException {
         json.writeStringField("execId", trade.execId());
         json.writeStringField("price", RecordFormat.dollars(trade.price(), 4));
-        json.writeNumberField("size", trade.size());
+        size(trade.size());
         json.writeStringField("fee", RecordFormat.dollars(trade.feeMicros(), 6));
         json.writeStringField("liquidity", trade.maker() ? "maker" : "taker");
+    }
+
+    private void size(long hundredths) throws IOException {
+        json.writeNumberField("size", Quantities.contracts(hundredths));
     }
 
     private void writeMicros(String name, double millis) throws IOException {

@@ -5,6 +5,7 @@ import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.config.Fee;
 import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.orders.Quantities;
 import java.util.Arrays;
 
 /**
@@ -15,8 +16,8 @@ public final class StandingPrices implements BookSide.Watcher {
     private static final int CONTRACTS = 8;
     private static final long STOOD_MIN_MICROS = 100_000;
     private static final int CENT = Books.DOLLAR / 100;
-    private static final int SMALL_FILL_MAX = 16;
-    private static final int LARGE_FILL = 100_000;
+    private static final int SMALL_FILL_STEPS_MAX = 16;
+    private static final int LARGE_FILL_CONTRACTS = 100_000;
 
     private final Context context;
     private final Books books;
@@ -82,9 +83,9 @@ public final class StandingPrices implements BookSide.Watcher {
     private long worstFee(Listings.Terms terms, int price) {
         Fee usual = context.settings().fee();
         long worst = 0;
-        for (int size = 1; size <= SMALL_FILL_MAX; size++) {
+        for (long size = books.step(); size <= SMALL_FILL_STEPS_MAX * books.step(); size += books.step()) {
             long fee = Math.max(usual.chargeMicros(price, size, false), terms.chargeMicros(usual, price, size, false));
-            worst = Math.max(worst, (fee + size - 1) / size);
+            worst = Math.max(worst, (fee * Quantities.ONE + size - 1) / size);
         }
         return worst;
     }
@@ -107,7 +108,8 @@ public final class StandingPrices implements BookSide.Watcher {
                 bid,
                 best.price,
                 best.leastSize,
-                terms.chargeMicros(usual, best.price, LARGE_FILL, false) / LARGE_FILL,
+                terms.chargeMicros(usual, best.price, LARGE_FILL_CONTRACTS * Quantities.ONE, false)
+                        / LARGE_FILL_CONTRACTS,
                 worstFee,
                 best.recordedUntilMicros));
         best.recordedUntilMicros = now;
