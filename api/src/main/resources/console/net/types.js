@@ -55,7 +55,7 @@
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
  * @typedef {{name: string, title: string}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
- * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, passedOver: PassedOver[]}} Comparison
+ * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, comparedSize: number, passedOver: PassedOver[]}} Comparison
  *
  * @typedef {object} Split
  * @property {number} filled

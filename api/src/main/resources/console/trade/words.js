@@ -149,7 +149,7 @@ export const shortfallSentence = ({ reason = "no-liquidity" }) =>
 /** Size within the limit that an order does not use, and why; else "". @param {import("../net/types.js").Comparison} comparison */
 export function passedOverSentence({ passedOver }) {
   const levels = passedOver.map(
-    ({ venue, size, price, why }) => `${count(size)} at ${price} on ${venue} (${PASSED_OVER[why] ?? why})`,
+    ({ venue, size, price, why }) => `${count(size)} from ${price} on ${venue} (${PASSED_OVER[why] ?? why})`,
   );
   return levels.length ? `Passed over: ${levels.join("; ")}.` : "";
 }
@@ -159,9 +159,9 @@ export function passedOverSentence({ passedOver }) {
  * @param {string} better the verb for a saving
  * @param {string} worse the verb for a loss
  */
-export function savingSentence({ bestSingleVenue: best, saving }, better, worse) {
+export function savingSentence({ bestSingleVenue: best, saving, comparedSize }, better, worse) {
   if (!best) return "No single venue had size that the order could use.";
-  const rival = `${best.venue} alone (${count(best.size)} within the limit).`;
+  const rival = `${best.venue} alone, on ${count(comparedSize)} (it had ${count(best.size)} within the limit).`;
   if (Math.abs(micros(saving)) < 5000) return `Same as ${rival}`;
   const amount = money(saving.replace("-", ""));
   return micros(saving) > 0

@@ -81,7 +81,7 @@ final class DemoOrder {
         out.printf("%s%n%n", Part.of("all", fills));
         JsonNode single = explanation.path("bestSingleVenue");
         out.printf(
-                "  The best single venue, %s, could have filled %,d. Against that, splitting saved $%,.2f.%n",
+                "  The best single venue, %s, could have filled %,d. On that size, splitting saved $%,.2f.%n",
                 single.path("venue").asText(), single.path("size").asLong(), dollars(explanation, "saving"));
     }
 

@@ -33,8 +33,8 @@ public final class Explanation {
 
     public static void write(JsonOut out, Order order) {
         out.object("order", order, OrderJson::order)
-                .list("seen", order.arrival().seen(), MarketJson::level);
-        MarketJson.comparison(out, order.arrival(), order.savingMicros());
+                .list("seen", order.arrival().bestOfEachVenue(), MarketJson::level);
+        MarketJson.comparison(out, order.arrival(), order.saving());
         out.list(
                 "history",
                 history(order),

@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Saving;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
@@ -38,8 +39,6 @@ public final class MarketJson {
             long total = quote.legs().stream()
                     .mapToLong(leg -> net(terms.side(), leg))
                     .sum();
-            long surplus =
-                    quote.legs().stream().mapToLong(Quote.Leg::surplusMicros).sum();
             OrderJson.asked(out, contract, terms);
             OrderJson.result(out, filled, fees, average(total, filled));
             if (filled < terms.size() && !terms.options().postOnly()) {
@@ -54,7 +53,7 @@ public final class MarketJson {
                                     .number("size", leg.size())
                                     .money("fee", leg.feeMicros())
                                     .money("netPrice", average(net(terms.side(), leg), leg.size())));
-            comparison(out, quote.arrival(), surplus - quote.arrival().bestSurplusMicros());
+            comparison(out, quote.arrival(), quote.saving());
         };
     }
 
@@ -70,7 +69,7 @@ public final class MarketJson {
                 .number("size", level.size());
     }
 
-    static void comparison(JsonOut out, Arrival arrival, long savingMicros) {
+    static void comparison(JsonOut out, Arrival arrival, Saving saving) {
         if (arrival.bestVenue().isEmpty()) {
             out.nothing("bestSingleVenue");
         } else {
@@ -81,7 +80,8 @@ public final class MarketJson {
                             .number("size", seen.bestSize())
                             .money("surplus", seen.bestSurplusMicros()));
         }
-        out.money("saving", savingMicros)
+        out.money("saving", saving.micros())
+                .number("comparedSize", saving.size())
                 .money("steppingAsideSaving", arrival.steppingAsideMicros())
                 .list(
                         "passedOver",

@@ -66,11 +66,11 @@ public final class OrderView {
         if (compared.hasNonNull("bestSingleVenue")) {
             out.line(
                     compared,
-                    "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving}");
+                    "Saving against the best single venue ({bestSingleVenue/venue}, which would fill {bestSingleVenue/size}): {saving} on {comparedSize}");
         }
         if (new BigDecimal(compared.path("steppingAsideSaving").asText()).signum() != 0) {
             out.line(compared, "Saving from the desk's own orders stepping aside: {steppingAsideSaving}");
         }
-        out.section("Passed over", compared.path("passedOver"), "venue price size why");
+        out.section("Passed over", compared.path("passedOver"), "venue FROM=price size why");
     }
 }

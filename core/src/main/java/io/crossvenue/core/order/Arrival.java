@@ -1,16 +1,18 @@
 package io.crossvenue.core.order;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The market as the planner saw it when an order arrived.
  *
- * @param seen each usable venue's best free level, cheapest first
- * @param bestVenue the one venue that would have saved most against the limit; empty if none had size within it
+ * @param seen {@link #bestOfEachVenue}, and then {@link #levelsOfBestVenue}
+ * @param bestVenue the one venue that would have filled most, and of those the cheapest; empty if none had size within the limit
  * @param bestSize what that venue alone would have filled
  * @param bestSurplusMicros what that would have saved against the limit, net of fees
- * @param passedOver at most one level for each venue and cause
+ * @param passedOver at most one for each venue and cause
  * @param steppingAsideMicros what it saves that the desk's resting orders get out of the way
  */
 public record Arrival(
@@ -22,7 +24,21 @@ public record Arrival(
         long steppingAsideMicros) {
     public static final Arrival UNSEEN = new Arrival(List.of(), "", 0, 0, List.of(), 0);
 
+    /** With more levels, an order would hold too much of a deep book. */
+    public static final int BEST_VENUE_LEVELS_MAX = 32;
+
     public Arrival {
         passedOver = Objects.requireNonNullElse(passedOver, List.of()); // Format version 1 has none.
+    }
+
+    /** Each usable venue's best free level, cheapest first. */
+    public List<Level> bestOfEachVenue() {
+        Set<String> venues = new HashSet<>();
+        return seen.stream().takeWhile(level -> venues.add(level.venue())).toList();
+    }
+
+    /** What the best venue alone would have filled, best first. Its last level is left out, as the totals tell that. */
+    public List<Level> levelsOfBestVenue() {
+        return seen.stream().skip(bestOfEachVenue().size()).toList();
     }
 }

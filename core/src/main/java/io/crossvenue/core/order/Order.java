@@ -84,15 +84,15 @@ public record Order(
         return Traded.of(terms.side(), netFills());
     }
 
-    /**
-     * How much more the net fills saved against the submitted limit than the best single venue would have on arrival. Size
-     * that either leaves unfilled counts at the limit.
-     */
-    public long savingMicros() {
-        return netFills().stream()
-                        .mapToLong(fill -> submitted.surplusMicros(fill.price(), fill.size(), fill.feeMicros()))
-                        .sum()
-                - arrival.bestSurplusMicros();
+    /** Of the fills that stand after corrections. */
+    public Saving saving() {
+        return Saving.of(
+                netFills().stream()
+                        .map(fill -> new Saving.Part(
+                                fill.size(), submitted.surplusMicros(fill.price(), fill.size(), fill.feeMicros())))
+                        .toList(),
+                arrival,
+                submitted);
     }
 
     /** Filled, plus all that its children may yet fill. The budget rule keeps this within the size. */

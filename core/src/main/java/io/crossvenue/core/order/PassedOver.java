@@ -7,6 +7,7 @@ import java.util.List;
  * Size that a venue showed within an order's limit, and that the order could not plan on.
  *
  * @param price of the best such level, in the order's outcome
+ * @param size of all such levels
  */
 public record PassedOver(String venue, int price, long size, Why why) {
 
@@ -17,6 +18,11 @@ public record PassedOver(String venue, int price, long size, Why why) {
                 .filter(stop -> stop != Stop.NO_LIQUIDITY)
                 .min(Comparator.naturalOrder())
                 .orElse(Stop.NO_LIQUIDITY);
+    }
+
+    /** With a level behind it, which was passed over for the same cause. */
+    public PassedOver plus(PassedOver deeper) {
+        return new PassedOver(venue, price, size + deeper.size, why);
     }
 
     /** The first cause that applies. */

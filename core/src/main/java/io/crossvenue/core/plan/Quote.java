@@ -1,6 +1,7 @@
 package io.crossvenue.core.plan;
 
 import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.Saving;
 import java.util.List;
 
 /**
@@ -8,7 +9,7 @@ import java.util.List;
  *
  * @param legs one for each venue, cheapest first
  */
-public record Quote(List<Leg> legs, Arrival arrival) {
+public record Quote(List<Leg> legs, Arrival arrival, Saving saving) {
     /**
      * One child. Its fees assume one fill at each level.
      *

@@ -235,7 +235,9 @@ class OwnOrdersTest {
         assertThat(shard.a.cancels).hasSize(200);
         assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
                 .containsExactly(5_500, 5_000L);
-        assertThat(shard.order(buy).arrival().seen()).extracting(Level::price).containsExactly(5_500);
+        assertThat(shard.order(buy).arrival().bestOfEachVenue())
+                .extracting(Level::price)
+                .containsExactly(5_500);
     }
 
     @ParameterizedTest

@@ -89,6 +89,28 @@ class ReasonsTest {
                 .containsExactly(new PassedOver("A", 5_000, 10, PassedOver.Why.CLAIMED));
     }
 
+    @Test
+    void everyLevelWithinTheLimitCountsAsPassedOver() {
+        shard.a.asks(5_400, 5);
+        shard.b.asks(5_000, 10);
+        shard.b.asks(5_100, 5_000);
+        shard.b.asks(5_600, 70);
+
+        assertThat(shard.leader.quote("C", on("A", buy)).arrival().passedOver())
+                .containsExactly(new PassedOver("B", 5_000, 5_010, PassedOver.Why.NOT_CHOSEN));
+    }
+
+    @Test
+    void claimsOnSeveralLevelsAddUp() {
+        shard.a.asks(5_000, 4);
+        shard.a.asks(5_100, 6);
+        shard.a.asks(5_200, 1_000);
+        shard.submit(buy);
+
+        assertThat(shard.leader.quote("C", buy).arrival().passedOver())
+                .containsExactly(new PassedOver("A", 5_000, 10, PassedOver.Why.CLAIMED));
+    }
+
     private void assertQuoteAndOrderSayAfterTen(Terms terms, Stop why) {
         assertThat(PassedOver.shortfall(shard.leader.quote("C", terms).arrival().passedOver()))
                 .isEqualTo(why);

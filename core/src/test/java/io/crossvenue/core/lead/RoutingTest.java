@@ -18,6 +18,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Saving;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
@@ -42,7 +43,7 @@ class RoutingTest {
         assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(60L);
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
         assertThat(shard.order(order).arrival().bestVenue()).isEqualTo("A");
-        assertThat(shard.order(order).savingMicros()).isEqualTo(400_000);
+        assertThat(shard.order(order).saving()).isEqualTo(new Saving(100, 400_000));
     }
 
     @Test

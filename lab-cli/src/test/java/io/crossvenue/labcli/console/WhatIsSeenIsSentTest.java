@@ -338,7 +338,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
         CLUSTER.setBook("birch", "C19", "", "0.50 70");
         browser.press("/C19", ENTER, "b10", TAB, "0.55");
-        browser.sees("#preview-body", "Passed over: 70 at 0.50 on birch (not among the order's venues)");
+        browser.sees("#preview-body", "Passed over: 70 from 0.50 on birch (not among the order's venues)");
     }
 
     @Test

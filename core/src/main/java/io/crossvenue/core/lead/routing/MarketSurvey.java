@@ -9,11 +9,11 @@ import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.order.Saving;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Offer;
-import io.crossvenue.core.plan.Planner;
 import io.crossvenue.core.plan.Quote;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -38,10 +38,14 @@ public final class MarketSurvey {
 
     public Quote quote(String contract, Terms terms) {
         SteppingAside.Choice choice = choose(contract, terms);
-        List<Quote.Leg> legs = planner.split(choice.offers(), terms, terms.size()).stream()
-                .map(leg -> leg.priced(terms))
+        List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
+        List<Saving.Part> parts = legs.stream()
+                .flatMap(leg -> leg.levels().stream().map(level -> new Offer(leg.book(), leg.rules(), List.of(level))))
+                .map(level -> new Saving.Part(level.size(), level.priced(terms).surplusMicros()))
                 .toList();
-        return new Quote(legs, arrival(contract, terms, choice));
+        Arrival arrival = arrival(contract, terms, choice);
+        return new Quote(
+                legs.stream().map(leg -> leg.priced(terms)).toList(), arrival, Saving.of(parts, arrival, terms));
     }
 
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
@@ -80,16 +84,16 @@ public final class MarketSurvey {
         seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
         List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
         List<PassedOver> passedOver = unused.levels(contract, terms, legs, choice, book -> inReach(book, terms));
-        Offer best = Planner.bestSingle(choice.offers(), terms);
-        return best == null
-                ? new Arrival(seen, "", 0, 0, passedOver, 0)
-                : new Arrival(
-                        seen,
-                        best.venue(),
-                        best.size(),
-                        best.priced(terms).surplusMicros(),
-                        passedOver,
-                        choice.savingMicros());
+        Offer best = choice.offers().stream()
+                .max(Comparator.<Offer>comparingLong(Offer::size)
+                        .thenComparingLong(offer -> offer.priced(terms).surplusMicros()))
+                .orElse(null);
+        if (best == null) {
+            return new Arrival(seen, "", 0, 0, passedOver, 0);
+        }
+        seen.addAll(best.levels().subList(0, Math.min(best.levels().size() - 1, Arrival.BEST_VENUE_LEVELS_MAX)));
+        return new Arrival(
+                seen, best.venue(), best.size(), best.priced(terms).surplusMicros(), passedOver, choice.savingMicros());
     }
 
     boolean inReach(Book book, Terms terms) {

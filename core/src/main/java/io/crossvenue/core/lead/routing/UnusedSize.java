@@ -30,7 +30,7 @@ final class UnusedSize {
     }
 
     /**
-     * Each venue's best such level for each cause. On a venue that has something to offer, it counts only if the order
+     * All such size on each venue, summed by its cause. On a venue that has something to offer, a level counts only if the order
      * would have wanted it.
      */
     List<PassedOver> levels(
@@ -62,6 +62,7 @@ final class UnusedSize {
         ours.expireClaims(book.feed());
         Why ofVenue = ruledOut(book, terms, usable);
         Map<Why, PassedOver> found = new LinkedHashMap<>(0);
+        Why ofDeeperLevels = null;
         long offered = 0;
         for (int rank = 0; rank < ladder.depth() && offered < terms.size(); rank++) {
             int yesPrice = ladder.price(rank);
@@ -75,7 +76,9 @@ final class UnusedSize {
             boolean blocked = ours.meets(taker, yesPrice)
                     && (offer == null || taker.cost(yesPrice - offer.childYesPrice(terms)) > 0);
             Why why = null;
-            if (others == 0) {
+            if (ofDeeperLevels != null) {
+                why = others > taken ? ofDeeperLevels : null;
+            } else if (others == 0) {
                 why = blocked ? Why.OWN_ORDER : null;
             } else if (ofVenue != null) {
                 why = ofVenue;
@@ -84,14 +87,14 @@ final class UnusedSize {
             } else if (others > taken && offered < terms.size()) {
                 why = Why.CLAIMED;
             }
-            if (why != null && !found.containsKey(why)) {
+            if (why != null) {
                 long size = others == 0 ? ladder.size(rank) : others - taken;
-                found.put(why, new PassedOver(book.venue(), level.price(), size, why));
+                found.merge(why, new PassedOver(book.venue(), level.price(), size, why), PassedOver::plus);
             }
             if (why != null && why != Why.OWN_ORDER && why != Why.CLAIMED) {
                 // The same keeps the order from every level behind this one, and says more than the desk's own size.
                 found.remove(Why.OWN_ORDER);
-                break;
+                ofDeeperLevels = why;
             }
         }
         return List.copyOf(found.values());
