@@ -5,6 +5,7 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.venue.Guarantees;
 
 /**
@@ -26,6 +27,11 @@ public final class AcmeAdapter implements VenueAdapter {
     }
 
     /** Claim only what the venue documents. With nothing claimed, the router never takes "unknown" for final. */
+    @Override
+    public long sizeStepHundredths() {
+        return Sizes.ONE;
+    }
+
     @Override
     public Guarantees guarantees() {
         return Guarantees.NONE;

@@ -39,7 +39,7 @@ final class AcmeFeed extends LineConnection implements FeedSession {
             int key = keys.get(words[2]);
             router.reset(key, SymbolState.OPEN);
             for (int i = 3; i < words.length; i += 3) {
-                router.level(key, words[i].equals("BID"), Integer.parseInt(words[i + 1]), Long.parseLong(words[i + 2]));
+                router.level(key, words[i].equals("BID"), Integer.parseInt(words[i + 1]), size(words[i + 2]));
             }
         }
         router.caughtUp(Long.parseLong(words[1]));

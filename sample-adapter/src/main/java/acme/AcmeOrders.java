@@ -1,6 +1,7 @@
 package acme;
 
 import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
@@ -29,7 +30,7 @@ final class AcmeOrders extends LineConnection implements OrderSession {
     public void place(VenueOrder child) {
         String kind = child.postOnly() ? "POST" : child.immediate() ? "IOC" : "GTC";
         send("NEW " + child.childId() + " " + AcmeFeed.escaped(child.symbol()) + " " + child.side() + " "
-                + child.price() + " " + child.size() + " " + kind);
+                + child.price() + " " + Sizes.text(child.sizeHundredths()) + " " + kind);
     }
 
     @Override
@@ -77,7 +78,7 @@ final class AcmeOrders extends LineConnection implements OrderSession {
     private static VenueReport found(long at, String[] words) {
         List<Execution> fills = new ArrayList<>();
         for (int i = 6; i < words.length; i += 3) {
-            fills.add(new Execution(words[i], Integer.parseInt(words[i + 1]), Long.parseLong(words[i + 2]), 0));
+            fills.add(new Execution(words[i], Integer.parseInt(words[i + 1]), size(words[i + 2]), 0));
         }
         // Report an end only if the venue can never fill more: the router then sends the rest elsewhere.
         ChildState state = switch (words[4]) {
@@ -94,7 +95,7 @@ final class AcmeOrders extends LineConnection implements OrderSession {
                 Long.parseLong(words[3]),
                 at,
                 state,
-                Long.parseLong(words[5]),
+                size(words[5]),
                 fills,
                 VenueReport.Trouble.NONE,
                 reason);

@@ -1,8 +1,10 @@
 package acme;
 
 import io.crossvenue.adapter.VenueAccess;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +26,11 @@ abstract class LineConnection implements Connection.Handler {
     abstract void read(String[] words);
 
     abstract void ended(String why);
+
+    /** Acme counts contracts, and the router hundredths of one. */
+    static long size(String contracts) {
+        return Sizes.parse("a size", new BigDecimal(contracts));
+    }
 
     /** The router's network calls back on the router's loop, so this adapter needs no thread of its own. */
     final void dial(VenueAccess venue) {

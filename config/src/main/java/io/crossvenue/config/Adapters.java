@@ -2,6 +2,7 @@ package io.crossvenue.config;
 
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Sizes;
 import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -39,7 +40,7 @@ final class Adapters {
         Refusal.require(
                 !all.isEmpty(),
                 "jar " + jar + " names no adapter of its own in META-INF/services/" + VenueAdapter.class.getName());
-        return all.stream()
+        VenueAdapter found = all.stream()
                 .filter(adapter -> adapter.name().equals(name))
                 .findFirst()
                 .orElseThrow(() -> new Refusal(
@@ -47,6 +48,24 @@ final class Adapters {
                         "adapter must be one of "
                                 + all.stream().map(VenueAdapter::name).toList() + ", not '" + name + "'"
                                 + (jar == null ? "; another one needs its jar" : "")));
+        requireHundredths(found, jar);
+        return found;
+    }
+
+    /** An adapter for a release up to 0.4.0 counts whole contracts, so it would trade 100 times what it is asked to. */
+    private static void requireHundredths(VenueAdapter adapter, @Nullable Path jar) {
+        long step;
+        try {
+            step = adapter.sizeStepHundredths();
+        } catch (AbstractMethodError e) {
+            throw new Refusal(
+                    Refusal.Kind.INVALID,
+                    "jar " + jar + " was built for Crossvenue 0.4.0 or earlier, which counted whole contracts."
+                            + " Sizes are now in hundredths: convert the adapter as the changelog says, and build it again");
+        }
+        Refusal.require(
+                step > 0 && Sizes.ONE % step == 0,
+                "the sizeStepHundredths of adapter '" + adapter.name() + "' must divide 100");
     }
 
     private static ClassLoader open(Path jar) {

@@ -40,10 +40,10 @@ public record LimitsEntry(
     private Limits over(Limits old, boolean zeroIsNone) {
         Reader limit = new Reader(zeroIsNone);
         return new Limits(
-                        limit.whole("orderSize", orderSize, old.orderSize(), Long.MAX_VALUE),
+                        limit.whole("orderSize", orderSize, old.orderContracts(), Long.MAX_VALUE),
                         limit.read("orderValue", orderValue, old.orderValueMicros(), Dollars::micros),
                         (int) limit.read("distance", distance, old.distance(), Dollars::price),
-                        limit.whole("position", position, old.position(), Long.MAX_VALUE),
+                        limit.whole("position", position, old.positionContracts(), Long.MAX_VALUE),
                         (int) limit.whole("messagesPerSec", messagesPerSec, old.messagesPerSec(), Integer.MAX_VALUE),
                         (int) limit.whole("children", children, old.children(), Limits.CHILDREN_MAX))
                 .checked();

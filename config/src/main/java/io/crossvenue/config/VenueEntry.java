@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.router.RouterSettings;
@@ -40,7 +41,8 @@ public record VenueEntry(
         @Nullable String jar,
         @Nullable Map<String, String> settings,
         @Nullable String logonName,
-        @Nullable String passwordFile) {
+        @Nullable String passwordFile,
+        @Nullable BigDecimal sizeStep) {
     private static final String DEFAULT_ADAPTER = "fix";
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
@@ -56,6 +58,7 @@ public record VenueEntry(
         Dollars.price("tick", tick);
         Values.required("fee", fee);
         handling(selfTrade);
+        step(sizeStep);
     }
 
     public VenueTerms terms(String name) {
@@ -67,8 +70,15 @@ public record VenueEntry(
                         Objects.requireNonNullElse(queriesPerSec, 0),
                         fee.schedule())
                 .loggingOnAs(Objects.requireNonNullElse(logonName, VenueTerms.DEFAULT_LOGON_NAME))
+                .withSizeStep(step(sizeStep))
                 .checked()
                 .with(handling(selfTrade));
+    }
+
+    private static long step(@Nullable BigDecimal contracts) {
+        long step = contracts == null ? Sizes.ONE : Sizes.parse("sizeStep", contracts);
+        Sizes.checkStep(step);
+        return step;
     }
 
     private static SelfTrade handling(@Nullable String word) {

@@ -1,5 +1,6 @@
 package io.crossvenue.config;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -50,6 +51,7 @@ class AdaptersTest {
                 }
                 final String whenMade = found();
                 public String name() { return "acme"; }
+                public long sizeStepHundredths() { return 100; }
                 public Guarantees guarantees() { return new Guarantees(Set.of(Finality.DEADLINE), Set.of(), false, false); }
                 public void check(VenueAddress venue) {
                     if (venue.settings().containsKey("colour")) throw new IllegalArgumentException("acme has no colour");
@@ -88,6 +90,13 @@ class AdaptersTest {
             whole.put(name, Files.readAllBytes(folder.resolve(name)));
         }
         jar("acme.jar", whole);
+        // The class file of an adapter for 0.4.0, which had no such method.
+        whole.put(
+                "Acme.class",
+                new String(compiled, ISO_8859_1)
+                        .replace("sizeStepHundredths", "someOtherMethodOf4")
+                        .getBytes(ISO_8859_1));
+        jar("whole-contracts.jar", whole);
         jar("unnamed.jar", Map.of("Acme.class", compiled));
         jar("classless.jar", Map.of(SERVICES, "Acme".getBytes(UTF_8)));
     }
@@ -102,6 +111,26 @@ class AdaptersTest {
         assertThat(venue.adapter().toString()).startsWith("Acme@");
         assertThat(venue.address().settings()).isEqualTo(Map.of("url", "x:/y", "id", "007"));
         assertThat(config.settings(0).venues().get(0).adapter()).hasSameClassAs(venue.adapter());
+    }
+
+    @Test
+    void anAdapterThatCountsWholeContractsIsRefused() {
+        assertThatThrownBy(() -> read("adapter: acme, jar: whole-contracts.jar, finality: none")
+                        .settings(0))
+                .hasMessageContaining("whole-contracts.jar was built for Crossvenue 0.4.0 or earlier")
+                .hasMessageContaining("Sizes are now in hundredths");
+    }
+
+    @Test
+    void onlyASizeStepOfOneIsTaken() throws IOException {
+        String venue = "adapter: acme, jar: acme.jar, finality: none, sizeStep: ";
+
+        assertThat(read(venue + "'1'").settings(0).venues().get(0).terms().sizeStep())
+                .isEqualTo(1_00);
+        for (String step : List.of("0.01", "0", "5")) {
+            assertThatThrownBy(() -> read(venue + step)).hasMessageContaining("sizeStep must be 1");
+        }
+        assertThatThrownBy(() -> read(venue + "0.001")).hasMessageContaining("sizeStep may have at most 2 decimals");
     }
 
     @Test

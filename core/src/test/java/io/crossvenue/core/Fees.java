@@ -42,7 +42,7 @@ public final class Fees {
                 .multiply(BigDecimal.ONE.subtract(p))
                 .add(BigDecimal.valueOf(rates.notional()).multiply(p))
                 .add(BigDecimal.valueOf(rates.flat()))
-                .multiply(BigDecimal.valueOf(size));
+                .multiply(BigDecimal.valueOf(size, 2));
         RoundingMode mode = switch (schedule.rounding()) {
             case UP -> RoundingMode.CEILING;
             case DOWN -> RoundingMode.FLOOR;

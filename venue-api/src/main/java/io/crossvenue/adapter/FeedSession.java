@@ -35,7 +35,7 @@ public interface FeedSession {
         /** The symbol's book is now empty, and any levels follow. It also announces a close, or a new listing. */
         void reset(int key, SymbolState state);
 
-        /** A level's new total size; 0 removes it. */
+        /** A level's new total size, in hundredths of a contract; 0 removes it. */
         void level(int key, boolean bid, int price, long size);
 
         /** A symbol's terms, if the venue states any: with its snapshot, and whenever they change. */

@@ -1,6 +1,7 @@
 package io.crossvenue.adapter;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Terms;
@@ -20,6 +21,10 @@ public final class ReportCheck {
 
     /** Numbers that no order could have would only corrupt the budget. The child stays at risk instead. */
     public static VenueReport vetted(VenueReport report) {
+        if (report instanceof VenueReport.Reduced reduced && !Sizes.isWhole(reduced.size())) {
+            return new VenueReport.Unclear(
+                    reduced.childId(), reduced.atMicros(), About.CANCEL, VenueReport.Trouble.NONE);
+        }
         if (!(report instanceof VenueReport.Found found)) {
             return report;
         }
@@ -50,14 +55,15 @@ public final class ReportCheck {
 
     private static boolean sound(Execution fill) {
         return fill.size() > 0
-                && fill.size() <= SIZE_MAX
+                && possibleSize(fill.size())
                 && fill.price() >= 0
                 && fill.price() <= Dollars.ONE
                 && fill.feePossible();
     }
 
+    /** Every venue that the desk can have trades whole contracts, so a fraction is a mistake of its own or of its adapter. */
     private static boolean possibleSize(long size) {
-        return size >= 0 && size <= SIZE_MAX;
+        return size >= 0 && size <= SIZE_MAX && Sizes.isWhole(size);
     }
 
     /** No export's span would hold a fill or a correction with an impossible date. Undated, it goes by when the router heard of it. */

@@ -19,6 +19,12 @@ public interface VenueAdapter {
     /** What the configuration's {@code adapter} key calls it. */
     String name();
 
+    /**
+     * The finest size that it can carry to and from its venue: {@code Sizes.ONE} if that is a whole contract. Every size that
+     * the router gives or takes is in hundredths of a contract, so an adapter converts each one, with {@code Sizes}.
+     */
+    long sizeStepHundredths();
+
     /** The most that any of its sessions will guarantee. */
     Guarantees guarantees();
 

@@ -2,12 +2,14 @@ package io.crossvenue.adapter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,13 +50,25 @@ class ReportCheckTest {
         }
     }
 
+    @Test
+    void aFractionOfAContractLeavesTheChildAtRisk() {
+        VenueReport.Found whole = filled(0, 5);
+
+        assertThat(List.of(
+                        whole.with(99_50, List.of()),
+                        whole.with(1_00, List.of(new Execution("x", 5_000, 1_50, 0))),
+                        new VenueReport.Reduced("c1", 9, 1_50)))
+                .allSatisfy(report -> assertThat(ReportCheck.vetted(report)).isInstanceOf(VenueReport.Unclear.class));
+    }
+
     private static VenueReport.Found filled(long feeMicros, long venueAtMicros) {
         return filled(feeMicros, venueAtMicros, null);
     }
 
     private static VenueReport.Found filled(long feeMicros, long venueAtMicros, Restatement restatement) {
-        Execution fill = new Execution("x", 5_000, SIZE, feeMicros, venueAtMicros, LiquidityFlag.TAKER, restatement);
+        Execution fill =
+                new Execution("x", 5_000, Sizes.of(SIZE), feeMicros, venueAtMicros, LiquidityFlag.TAKER, restatement);
         return new VenueReport.Found(
-                "c1", 9, 0, 9, ChildState.FILLED, SIZE, List.of(fill), VenueReport.Trouble.NONE, "");
+                "c1", 9, 0, 9, ChildState.FILLED, Sizes.of(SIZE), List.of(fill), VenueReport.Trouble.NONE, "");
     }
 }

@@ -59,16 +59,13 @@ final class BinaryFeedSession implements FeedSession, FeedClient.Listener {
 
     @Override
     public void level(int key, boolean bid, int price, long size) {
-        router.level(key, bid, price, WholeContracts.roundedDown(size));
+        router.level(key, bid, price, size);
     }
 
     @Override
     public void terms(int key, ListedTerms terms) {
         ListedTerms.Fee fee = terms.fee();
-        router.terms(
-                key,
-                new ListingTerms(
-                        terms.tick(), WholeContracts.roundedDown(terms.minSize()), fee == null ? null : schedule(fee)));
+        router.terms(key, new ListingTerms(terms.tick(), terms.minSize(), fee == null ? null : schedule(fee)));
     }
 
     @Override

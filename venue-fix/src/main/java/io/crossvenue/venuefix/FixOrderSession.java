@@ -48,7 +48,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 child.symbol(),
                 child.side() == Side.BUY,
                 child.price(),
-                WholeContracts.hundredths(child.size()),
+                child.sizeHundredths(),
                 child.immediate(),
                 child.lastEntryMicros(),
                 child.postOnly(),
@@ -62,18 +62,12 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
 
     @Override
     public void reduce(VenueOrder child, long size) {
-        client.send(new Request.Reduce(
-                child.childId(), child.symbol(), child.side() == Side.BUY, WholeContracts.hundredths(size)));
+        client.send(new Request.Reduce(child.childId(), child.symbol(), child.side() == Side.BUY, size));
     }
 
     @Override
     public void query(VenueOrder child, long queryId, long afterSize) {
-        client.send(new Request.Query(
-                child.childId(),
-                child.symbol(),
-                child.side() == Side.BUY,
-                queryId,
-                WholeContracts.hundredths(afterSize)));
+        client.send(new Request.Query(child.childId(), child.symbol(), child.side() == Side.BUY, queryId, afterSize));
     }
 
     @Override

@@ -31,7 +31,7 @@ final class Replies {
             }
             String reason = words(report.reason());
             return new VenueReport.Found(
-                    id, at, 0, at, state, WholeContracts.of(report.filled()), fills, trouble(report.reason()), reason);
+                    id, at, 0, at, state, report.filled(), fills, trouble(report.reason()), reason);
         } else if (reply instanceof Reply.Status answer) {
             ChildState state = state(answer.state());
 
@@ -43,13 +43,13 @@ final class Replies {
                             answer.queryId(),
                             answer.asOfMicros(),
                             state,
-                            WholeContracts.of(answer.filled()),
+                            answer.filled(),
                             executions(answer.trades()),
                             Trouble.NONE,
                             words(answer.reason()));
         } else if (reply instanceof Reply.Reduced reduced) {
-            return WholeContracts.of(reduced.size()) > 0 && WholeContracts.of(reduced.filled()) >= 0
-                    ? new VenueReport.Reduced(id, at, WholeContracts.of(reduced.size()))
+            return reduced.size() > 0 && reduced.filled() >= 0
+                    ? new VenueReport.Reduced(id, at, reduced.size())
                     : new VenueReport.Unclear(id, at, About.CANCEL, Trouble.NONE);
         } else if (reply instanceof Reply.CancelRefused refused) {
             return new VenueReport.Unclear(id, at, About.CANCEL, trouble(refused.reason()));
@@ -65,7 +65,7 @@ final class Replies {
                         order.buy() ? Side.BUY : Side.SELL,
                         order.state() == Reply.State.WORKING,
                         order.state() == Reply.State.CANCELLED && order.reason() == Reply.Reason.REQUESTED,
-                        WholeContracts.of(order.filled()),
+                        order.filled(),
                         wholeSize(order)))
                 .toList();
         return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
@@ -80,7 +80,7 @@ final class Replies {
                         0,
                         at,
                         ChildState.PENDING,
-                        WholeContracts.of(each.filled()),
+                        each.filled(),
                         List.of(execution(each.trade())),
                         Trouble.NONE,
                         ""))
@@ -108,9 +108,7 @@ final class Replies {
         if (order.state() != Reply.State.WORKING && order.state() != Reply.State.FILLED) {
             return 0;
         }
-        return WholeContracts.of(order.left()) < 0
-                ? Reply.IMPOSSIBLE_SIZE
-                : WholeContracts.of(order.filled()) + WholeContracts.of(order.left());
+        return order.left() < 0 ? Reply.IMPOSSIBLE_SIZE : order.filled() + order.left();
     }
 
     private static String words(Reply.Reason reason) {
@@ -151,7 +149,7 @@ final class Replies {
         return new Execution(
                 trade.execId(),
                 trade.price(),
-                WholeContracts.of(trade.size()),
+                trade.size(),
                 trade.feeMicros(),
                 trade.atMicros(),
                 trade.maker() ? LiquidityFlag.MAKER : LiquidityFlag.TAKER,

@@ -10,6 +10,7 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Side;
@@ -158,8 +159,8 @@ public abstract class AdapterContract {
                 .get(0);
         Found end = queryUntil(logon, child, ChildState.CANCELLED);
 
-        assertEquals(List.of(OFFER_PRICE, 60L), List.of(fill.price(), fill.size()));
-        assertEquals(60, end.filled());
+        assertEquals(List.of(OFFER_PRICE, Sizes.of(60)), List.of(fill.price(), fill.size()));
+        assertEquals(Sizes.of(60), end.filled());
         assertEquals(
                 List.of(fill.execId()),
                 end.executions().stream().map(Execution::execId).toList());
@@ -178,7 +179,7 @@ public abstract class AdapterContract {
 
         logon.events.all(Found.class).stream()
                 .filter(report -> report.state().ended())
-                .forEach(end -> assertEquals(60, end.filled(), "the filled size in " + end));
+                .forEach(end -> assertEquals(Sizes.of(60), end.filled(), "the filled size in " + end));
     }
 
     @Test
@@ -204,12 +205,14 @@ public abstract class AdapterContract {
         run(() -> logon.session.place(child));
         logon.events.await(Found.class, Found::tellsOfTrade);
 
-        run(() -> logon.session.reduce(child, 40));
+        run(() -> logon.session.reduce(child, Sizes.of(40)));
 
         assertEquals(
-                40, logon.events.await(VenueReport.Reduced.class, any -> true).size(), "its whole size");
+                Sizes.of(40),
+                logon.events.await(VenueReport.Reduced.class, any -> true).size(),
+                "its whole size");
         venue.offer(500);
-        assertEquals(40, queryUntil(logon, child, ChildState.FILLED).filled());
+        assertEquals(Sizes.of(40), queryUntil(logon, child, ChildState.FILLED).filled());
         assertEquals(List.of("A-1"), idsRead(), "the orders that the venue read");
     }
 
@@ -245,7 +248,8 @@ public abstract class AdapterContract {
         assertEquals(0, end.filled(), "an immediate order traded after its expiry");
 
         run(() -> logon.session.place(timely));
-        assertEquals(60, queryUntil(logon, timely, ChildState.CANCELLED).filled(), "the one that was in time");
+        assertEquals(
+                Sizes.of(60), queryUntil(logon, timely, ChildState.CANCELLED).filled(), "the one that was in time");
     }
 
     @Test
@@ -276,7 +280,8 @@ public abstract class AdapterContract {
         boolean sized =
                 call(logon.session::guarantees).reduces() || listed.stream().anyMatch(child -> child.size() != 0);
         assertEquals(
-                List.of(new ListedChild("A-1", venue.symbol(), Side.BUY, true, false, 0, sized ? 100 : 0)), listed);
+                List.of(new ListedChild("A-1", venue.symbol(), Side.BUY, true, false, 0, sized ? Sizes.of(100) : 0)),
+                listed);
     }
 
     @Test
@@ -303,7 +308,7 @@ public abstract class AdapterContract {
         run(() -> feed.subscribe(Map.of(3, venue.symbol())));
         assertEquals(FeedSession.SymbolState.OPEN, events.await(FeedSession.SymbolState.class, any -> true));
         assertEquals(
-                new SessionEvents.Level(3, false, OFFER_PRICE, 60),
+                new SessionEvents.Level(3, false, OFFER_PRICE, Sizes.of(60)),
                 events.await(SessionEvents.Level.class, any -> true));
         events.await(SessionEvents.CaughtUp.class, any -> true);
         place(logOn(), "A-1", OFFER_PRICE, true);
@@ -348,7 +353,7 @@ public abstract class AdapterContract {
                 venue.symbol(),
                 order.side(),
                 order.price(),
-                order.size(),
+                Sizes.of(order.size()),
                 order.immediate(),
                 logon.venueMicros + MINUTE_MICROS,
                 postOnly,

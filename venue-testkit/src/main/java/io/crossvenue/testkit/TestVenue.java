@@ -4,7 +4,7 @@ import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.order.Side;
 import java.util.List;
 
-/** A venue, or a mock of one, that an {@link AdapterContract} can steer. It has one symbol, whose book starts empty. */
+/** A venue, or a mock of one, that an {@link AdapterContract} can steer. It has one symbol, whose book starts empty, and it counts whole contracts. */
 public interface TestVenue extends AutoCloseable {
 
     VenueAddress address();

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
@@ -93,7 +94,7 @@ public final class FillRows {
                 inert(listing.symbol()),
                 Words.of(listing.outcome()),
                 Dollars.priceText(fill.price()),
-                fill.size(),
+                Sizes.text(fill.size()),
                 Dollars.moneyText(fill.feeMicros()),
                 fill.venueAtMicros() == 0 ? "" : Words.time(fill.venueAtMicros()),
                 fill.liquidity() == LiquidityFlag.UNKNOWN ? "" : Words.of(fill.liquidity()),

@@ -17,7 +17,6 @@ import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.order.Terms;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -101,10 +100,10 @@ public final class DeskJson {
     }
 
     public static void limits(JsonOut out, Limits limits) {
-        out.number("orderSize", limits.orderSize())
+        out.number("orderSize", limits.orderContracts())
                 .money("orderValue", limits.orderValueMicros())
                 .price("distance", limits.distance())
-                .number("position", limits.position())
+                .number("position", limits.positionContracts())
                 .number("messagesPerSec", limits.messagesPerSec())
                 .number("children", limits.children());
     }
@@ -138,7 +137,7 @@ public final class DeskJson {
     }
 
     static void listingTerms(JsonOut out, ListingTerms terms) {
-        out.price("tick", terms.tick()).number("minSize", terms.minSize());
+        out.price("tick", terms.tick()).size("minSize", terms.minSize());
         if (!terms.feeParts().equals(FeeParts.NONE)) {
             out.object("ownFee", terms.feeParts(), DeskJson::feeParts);
         }
@@ -149,12 +148,14 @@ public final class DeskJson {
         int tick = body.has("tick") ? body.priceOrZero("tick") : old.tick();
         Refusal.require(tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5, or 0 for the venue's");
         return ListingTerms.of(
-                tick,
-                body.has("minSize") ? body.whole("minSize", 0, Terms.SIZE_MAX) : old.minSize(),
-                body.has("fee")
-                        ? old.feeParts()
-                                .then(feeParts(body.object("fee", List.of("taker", "maker", "roundTo", "rounding"))))
-                        : old.feeParts());
+                        tick,
+                        body.has("minSize") ? body.sizeOrZero("minSize") : old.minSize(),
+                        body.has("fee")
+                                ? old.feeParts()
+                                        .then(feeParts(
+                                                body.object("fee", List.of("taker", "maker", "roundTo", "rounding"))))
+                                : old.feeParts())
+                .withSizeStep(old.sizeStep());
     }
 
     public static void trader(JsonOut out, Trader trader) {

@@ -1,6 +1,7 @@
 package io.crossvenue.api.json;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
@@ -51,10 +52,10 @@ public final class Explanation {
                 order.createdAtMicros(),
                 Event.ACCEPTED,
                 "",
-                "%s %d %s, limit %s, %s"
+                "%s %s %s, limit %s, %s"
                         .formatted(
                                 Words.of(asked.side()),
-                                asked.size(),
+                                Sizes.text(asked.size()),
                                 Words.of(asked.outcome()),
                                 Dollars.priceText(asked.limit()),
                                 Words.of(asked.timeInForce()))));
@@ -66,9 +67,9 @@ public final class Explanation {
                     fill.atMicros(),
                     Event.FILL,
                     fill.childId(),
-                    "%d at %s on %s, fee %s"
+                    "%s at %s on %s, fee %s"
                             .formatted(
-                                    fill.size(),
+                                    Sizes.text(fill.size()),
                                     Dollars.priceText(fill.price()),
                                     fill.venue(),
                                     Dollars.moneyText(fill.feeMicros()))));
@@ -80,11 +81,11 @@ public final class Explanation {
                     order.ended().atMicros(),
                     Event.FINISHED,
                     "",
-                    "%s with %d of %d%s"
+                    "%s with %s of %s%s"
                             .formatted(
                                     Words.of(order.status()),
-                                    order.filled(),
-                                    order.terms().size(),
+                                    Sizes.text(order.filled()),
+                                    Sizes.text(order.terms().size()),
                                     why)));
         }
         for (Correction correction : order.corrections()) {
@@ -101,10 +102,10 @@ public final class Explanation {
                 child.createdAtMicros(),
                 Event.ROUTED,
                 child.id(),
-                "%s %d at %s on %s"
+                "%s %s at %s on %s"
                         .formatted(
                                 intent.resting() ? "rest" : "take",
-                                intent.size(),
+                                Sizes.text(intent.size()),
                                 Dollars.priceText(intent.price()),
                                 child.venue())));
         if (child.acknowledgedAtMicros() != 0) {
@@ -118,8 +119,13 @@ public final class Explanation {
                     child.endedAtMicros(),
                     Event.ENDED,
                     child.id(),
-                    "%s with %d of %d%s%s"
-                            .formatted(Words.of(child.state()), child.filled(), intent.size(), reason, asking)));
+                    "%s with %s of %s%s%s"
+                            .formatted(
+                                    Words.of(child.state()),
+                                    Sizes.text(child.filled()),
+                                    Sizes.text(intent.size()),
+                                    reason,
+                                    asking)));
         }
     }
 

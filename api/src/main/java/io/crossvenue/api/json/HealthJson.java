@@ -72,7 +72,7 @@ public final class HealthJson {
                 .text("trader", child.trader())
                 .text("contract", child.contract())
                 .text("venue", child.venue())
-                .number("size", child.size())
+                .size("size", child.size())
                 .number("ageMs", child.ageMillis())
                 .number("queries", child.queries());
     }

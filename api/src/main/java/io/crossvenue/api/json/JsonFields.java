@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.crossvenue.config.Numbers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Terms;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -134,7 +135,11 @@ public final class JsonFields {
     }
 
     public long size(String name) {
-        return whole(name, 1, Terms.SIZE_MAX);
+        return Sizes.of(whole(name, 1, Sizes.whole(Terms.SIZE_MAX)));
+    }
+
+    public long sizeOrZero(String name) {
+        return Sizes.of(whole(name, 0, Sizes.whole(Terms.SIZE_MAX)));
     }
 
     public int price(String name) {

@@ -1,6 +1,7 @@
 package io.crossvenue.api.json;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.vertx.core.buffer.Buffer;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -78,6 +79,12 @@ public final class JsonOut {
 
     public JsonOut number(String name, long number) {
         field(name).whole(number);
+        return this;
+    }
+
+    /** In contracts. */
+    public JsonOut size(String name, long size) {
+        field(name).plain(Sizes.text(size));
         return this;
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
@@ -29,7 +30,7 @@ public final class MarketJson {
                                 .flag("halted", listing.halted())
                                 .flag("loggedOn", loggedOn.contains(listing.venue()))
                                 .price("tick", listing.tick())
-                                .number("minSize", listing.minSize()));
+                                .size("minSize", listing.minSize()));
     }
 
     public static JsonOut.Shape<Quote> quote(String contract, Terms terms) {
@@ -50,7 +51,7 @@ public final class MarketJson {
                             quote.legs(),
                             (child, leg) -> child.text("venue", leg.venue())
                                     .price("price", leg.price())
-                                    .number("size", leg.size())
+                                    .size("size", leg.size())
                                     .money("fee", leg.feeMicros())
                                     .money("netPrice", average(net(terms.side(), leg), leg.size())));
             comparison(out, quote.arrival(), quote.saving());
@@ -59,14 +60,14 @@ public final class MarketJson {
 
     private static void row(JsonOut out, MergedBook.Row row) {
         level(out, row.level());
-        out.number("own", row.own());
+        out.size("own", row.own());
     }
 
     static void level(JsonOut out, Level level) {
         out.text("venue", level.venue())
                 .price("price", level.price())
                 .money("netPrice", level.netMicros())
-                .number("size", level.size());
+                .size("size", level.size());
     }
 
     static void comparison(JsonOut out, Arrival arrival, Saving saving) {
@@ -77,18 +78,18 @@ public final class MarketJson {
                     "bestSingleVenue",
                     arrival,
                     (best, seen) -> best.text("venue", seen.bestVenue())
-                            .number("size", seen.bestSize())
+                            .size("size", seen.bestSize())
                             .money("surplus", seen.bestSurplusMicros()));
         }
         out.money("saving", saving.micros())
-                .number("comparedSize", saving.size())
+                .size("comparedSize", saving.size())
                 .money("steppingAsideSaving", arrival.steppingAsideMicros())
                 .list(
                         "passedOver",
                         arrival.passedOver(),
                         (one, level) -> one.text("venue", level.venue())
                                 .price("price", level.price())
-                                .number("size", level.size())
+                                .size("size", level.size())
                                 .word("why", level.why()));
     }
 
@@ -97,6 +98,6 @@ public final class MarketJson {
     }
 
     private static long average(long micros, long size) {
-        return size == 0 ? 0 : Math.floorDiv(micros + size / 2, size);
+        return size == 0 ? 0 : Sizes.eachMicros(micros, size);
     }
 }

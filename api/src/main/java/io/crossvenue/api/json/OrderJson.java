@@ -118,7 +118,7 @@ public final class OrderJson {
             out.object(
                     "amending",
                     amending,
-                    (next, terms) -> next.number("size", terms.size()).price("limit", terms.limit()));
+                    (next, terms) -> next.size("size", terms.size()).price("limit", terms.limit()));
         }
         result(out, order.filled(), order.feesMicros(), order.averageNetMicros());
         out.object("traded", order.traded(), OrderJson::traded)
@@ -148,7 +148,7 @@ public final class OrderJson {
         out.text("contract", contract)
                 .word("side", terms.side())
                 .word("outcome", terms.outcome())
-                .number("size", terms.size())
+                .size("size", terms.size())
                 .price("limit", terms.limit());
         OrderOptions options = terms.options();
         if (options.workForMillis() != OrderOptions.UNSET) {
@@ -164,11 +164,11 @@ public final class OrderJson {
     }
 
     static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) {
-        cost(out.number("filled", filled), filled, feesMicros, averageNetMicros);
+        cost(out.size("filled", filled), filled, feesMicros, averageNetMicros);
     }
 
     private static void traded(JsonOut out, Traded traded) {
-        cost(out.number("size", traded.size()), traded.size(), traded.feesMicros(), traded.averageNetMicros());
+        cost(out.size("size", traded.size()), traded.size(), traded.feesMicros(), traded.averageNetMicros());
     }
 
     private static void cost(JsonOut out, long size, long feesMicros, long averageNetMicros) {
@@ -184,8 +184,8 @@ public final class OrderJson {
         out.text("id", child.id())
                 .text("venue", child.venue())
                 .price("price", child.intent().price())
-                .number("size", child.intent().size())
-                .number("filled", child.filled())
+                .size("size", child.intent().size())
+                .size("filled", child.filled())
                 .word("state", child.state())
                 .flag("resting", child.intent().resting())
                 .time("createdAt", child.createdAtMicros())
@@ -201,7 +201,7 @@ public final class OrderJson {
                 .text("execId", fill.execId())
                 .text("venue", fill.venue())
                 .price("price", fill.price())
-                .number("size", fill.size())
+                .size("size", fill.size())
                 .money("fee", fill.feeMicros())
                 .time("at", fill.atMicros())
                 .time("venueAt", fill.venueAtMicros());

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
@@ -65,7 +66,7 @@ class CorrectionReportsTest {
         correct(
                 "K001-2",
                 10,
-                new Execution("e2", 5_200, 10, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c2", true, 0)));
+                new Execution("e2", 5_200, 10_00, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c2", true, 0)));
         bench.settle();
         alice.send("G", "97=Y|" + replace);
 
@@ -76,7 +77,7 @@ class CorrectionReportsTest {
                         "150=H 38=20 14=0 151=20",
                         "150=D 38=20 14=0 151=20",
                         "150=I 38=20 14=0 151=20");
-        assertThat(cluster.named("a").free()).isEqualTo(20);
+        assertThat(cluster.named("a").free()).isEqualTo(20_00);
     }
 
     @Test
@@ -122,7 +123,7 @@ class CorrectionReportsTest {
                 new OrderEdit.Settle(1, "K001-2", List.of(), "olga", "by phone"), false));
         alice.take();
 
-        correct("K001-2", 25, new Execution("late", 5_000, 25, 0));
+        correct("K001-2", 25, new Execution("late", 5_000, 25_00, 0));
 
         assertThat(alice.heard(150, 17, 39, 32, 14, 151, 58))
                 .containsExactly("150=F 17=K001-2:late 39=4 32=25 14=65 151=0 58=late fill");
@@ -131,15 +132,15 @@ class CorrectionReportsTest {
     @Test
     void aFillThatTheVenueEnlargesKeepsItsExecIdToItselfAndIsBustedWhole() {
         cluster.route("a", "birch", 5_000, 60);
-        List<Execution> given = List.of(new Execution("x", 5_000, 10, 0));
+        List<Execution> given = List.of(new Execution("x", 5_000, 10_00, 0));
         cluster.apply(new CorrectionCommand.SettleByHand(
                 new OrderEdit.Settle(1, "K001-2", given, "olga", "by phone"), false));
 
-        correct("K001-2", 25, new Execution("x", 5_000, 25, 0));
+        correct("K001-2", 25, new Execution("x", 5_000, 25_00, 0));
         correct(
                 "K001-2",
                 25,
-                new Execution("x", 5_000, 25, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c1", true, 0)));
+                new Execution("x", 5_000, 25_00, 0, 0, LiquidityFlag.UNKNOWN, new Restatement("c1", true, 0)));
 
         List<Map<Integer, String>> reports = alice.take();
         assertThat(reports).extracting(report -> report.get(17)).doesNotHaveDuplicates();
@@ -178,7 +179,7 @@ class CorrectionReportsTest {
         correct(
                 "K001-1",
                 40,
-                new Execution("e1", price, 40, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(id, bust, 0)));
+                new Execution("e1", price, 40_00, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(id, bust, 0)));
     }
 
     @Test
@@ -209,7 +210,8 @@ class CorrectionReportsTest {
     }
 
     private void correct(String childId, long filled, Execution execution) {
-        Command.Report report = new Command.Report(1, childId, ChildState.FILLED, filled, List.of(execution), 0, "");
+        Command.Report report =
+                new Command.Report(1, childId, ChildState.FILLED, Sizes.of(filled), List.of(execution), 0, "");
         cluster.apply(cluster.named("a").isFinal() ? new CorrectionCommand.Correct(report, null, 0) : report);
     }
 }

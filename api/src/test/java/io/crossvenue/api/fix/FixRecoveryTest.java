@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -75,7 +76,7 @@ class FixRecoveryTest {
     @Test
     void aLongHistoryIsToldAtItsReadersPaceAndOnlyAnswersAboutOtherOrdersOvertakeIt() {
         int fills = 8_000;
-        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, Sizes.of(fills + 1), 5_000, TimeInForce.GTC, 0));
         cluster.route("long", "alder", 5_000, fills + 1);
         for (int i = 0; i < fills; i++) {
             cluster.report("long", ChildState.WORKING, 1, 0);
@@ -116,7 +117,7 @@ class FixRecoveryTest {
     void aCursorIsReplayedHoweverManyOrdersHaveEndedSince() {
         int orders = TradingSession.OPENING_ORDERS_MAX + 10;
         for (int i = 0; i < orders; i++) {
-            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0));
             cluster.apply(new OrderEdit.StopOrder(4 + i, Stop.EXPIRY, ""));
         }
         bench.pass(120);
@@ -149,7 +150,7 @@ class FixRecoveryTest {
         int idBytes = AcceptorSession.SETTINGS.fieldBytesMax();
         int fills = (20 << 20) / (idBytes + 250);
         String request = "568=" + "t".repeat(idBytes) + "|569=1|11=long";
-        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, Sizes.of(fills + 1), 5_000, TimeInForce.GTC, 0));
         cluster.route("long", "alder", 5_000, fills + 1);
         for (int i = 0; i < fills; i++) {
             cluster.report("long", ChildState.WORKING, 1, 0);
@@ -222,7 +223,7 @@ class FixRecoveryTest {
     @Test
     void anOrderStampedByASlowClockHidesNoOtherFromAMassStatus() {
         cluster.slowMicros = 25 * 3_600_000_000L;
-        cluster.enter("slow", new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+        cluster.enter("slow", new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0));
         cluster.slowMicros = 0;
         RawTrader alice = caughtUp();
 
@@ -258,7 +259,7 @@ class FixRecoveryTest {
     })
     void noRequestMakesALongHistoryComeFasterThanItIsRead(String type, String fields, String answer) {
         int fills = 8_000;
-        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, fills + 1, 5_000, TimeInForce.GTC, 0));
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, Sizes.of(fills + 1), 5_000, TimeInForce.GTC, 0));
         cluster.route("long", "alder", 5_000, fills + 1);
         for (int i = 0; i < fills; i++) {
             cluster.report("long", ChildState.WORKING, 1, 0);
@@ -296,7 +297,7 @@ class FixRecoveryTest {
         "D, 97=Y|11=long|55=RAIN|54=1|38=8100|40=2|44=0.5|59=1"
     })
     void anAnswerThatWaitsForItsReaderHoldsUpNoLaterChange(String type, String fields) {
-        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, 8_100, 5_000, TimeInForce.GTC, 0));
+        cluster.enter("long", new Terms(Side.BUY, Outcome.YES, 8_100_00, 5_000, TimeInForce.GTC, 0));
         cluster.route("long", "alder", 5_000, 8_100);
         for (int i = 0; i < 8_000; i++) {
             cluster.report("long", ChildState.WORKING, 1, 0);
@@ -316,7 +317,7 @@ class FixRecoveryTest {
     @Test
     void aLongListWaitsForATraderWhoIsNotReading() {
         for (int i = 0; i < 12_000; i++) {
-            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0));
+            cluster.enter("n" + i, new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0));
         }
         cluster.all().stream()
                 .limit(500)

@@ -7,6 +7,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -241,14 +242,15 @@ class FuzzTest {
         Order order = pick(random, open);
         String id = order.key().clientOrderId();
         if (!order.unsettledChildren().isEmpty()) {
-            long left = order.children().get(order.children().size() - 1).atRisk();
+            long left = Sizes.whole(
+                    order.children().get(order.children().size() - 1).atRisk());
             long size = random.nextLong(left + 1);
             ChildState state = pick(random, List.of(ChildState.WORKING, ChildState.CANCELLED));
             cluster.report(id, size == left ? ChildState.FILLED : state, size, 0);
         } else if (random.nextInt(10) == 0) {
             cluster.stop(id, Stop.EXPIRY);
         } else {
-            cluster.route(id, "alder", order.terms().limit(), 1 + random.nextLong(order.free()));
+            cluster.route(id, "alder", order.terms().limit(), 1 + random.nextLong(Sizes.whole(order.free())));
         }
     }
 

@@ -23,6 +23,7 @@ import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -182,7 +183,7 @@ final class LedgerFront implements Front {
     void route(String clientOrderId, String venue, int price, long size) {
         Order order = named(clientOrderId);
         Listing listing = new Listing(venue, order.key().contract(), Outcome.YES);
-        apply(new Command.Route(order.number(), new Intent(listing, price, size, false, 0)));
+        apply(new Command.Route(order.number(), new Intent(listing, price, Sizes.of(size), false, 0)));
     }
 
     /** Tells of the newest child, and of one more fill unless the size is 0. */
@@ -191,8 +192,8 @@ final class LedgerFront implements Front {
         Child child = order.children().get(order.children().size() - 1);
         List<Execution> fills = size == 0
                 ? List.of()
-                : List.of(new Execution("e" + ++executions, child.intent().price(), size, feeMicros));
-        apply(new Command.Report(order.number(), child.id(), state, child.filled() + size, fills, 0, ""));
+                : List.of(new Execution("e" + ++executions, child.intent().price(), Sizes.of(size), feeMicros));
+        apply(new Command.Report(order.number(), child.id(), state, child.filled() + Sizes.of(size), fills, 0, ""));
     }
 
     void fill(String clientOrderId, String venue, int price, long size, long feeMicros) {

@@ -46,8 +46,8 @@ class OrderEntryTest {
         cluster.stop("a", Stop.EXPIRY);
 
         assertThat(cluster.named("a").terms().with(OrderOptions.NONE))
-                .isEqualTo(
-                        new Terms(Side.SELL, Outcome.NO, 7, 4_500, TimeInForce.GTD, World.EPOCH_MICROS + 60_250_000));
+                .isEqualTo(new Terms(
+                        Side.SELL, Outcome.NO, 7_00, 4_500, TimeInForce.GTD, World.EPOCH_MICROS + 60_250_000));
         assertThat(alice.heard(150, 39, 762, 54, 44, 126, 151))
                 .containsExactly(
                         "150=0 39=0 762=NO 54=2 44=0.45 126=20300101-00:01:00.250 151=7",

@@ -139,7 +139,7 @@ class RefusedNameTest extends OneOrderFixture {
         cluster.sessionsDown = false;
         bench.pass(1);
         assertThat(alice.heard(35, 11, 379, 380)).containsExactly(answer);
-        assertThat(size()).isEqualTo(10);
+        assertThat(size()).isEqualTo(10_00);
     }
 
     @Test
@@ -245,7 +245,7 @@ class RefusedNameTest extends OneOrderFixture {
 
         assertThat(cluster.named("a").isFinal()).isFalse();
         assertThat(cluster.all()).hasSize(type.equals("F") ? 1 : 2);
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @Test
@@ -381,7 +381,7 @@ class RefusedNameTest extends OneOrderFixture {
         bench.pass(1);
 
         assertThat(alice.heard(35, 11, 41)).containsExactly("35=9 11=g1 41=g2");
-        assertThat(size()).isEqualTo(10);
+        assertThat(size()).isEqualTo(10_00);
     }
 
     @Test

@@ -26,7 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** One order's requests take effect in the order sent, a "no" is final, and a cancel needs no connection. */
 class RequestOrderTest extends OneOrderFixture {
-    private static final Terms HUNDRED = new Terms(Side.BUY, Outcome.YES, 100, 5_500, TimeInForce.GTC, 0);
+    private static final Terms HUNDRED = new Terms(Side.BUY, Outcome.YES, 100_00, 5_500, TimeInForce.GTC, 0);
     private static final List<String> NAMES = List.of("41=a", "41=g0", "37=K001|41=other");
 
     static Stream<Arguments> pairsOfNames() {
@@ -49,7 +49,7 @@ class RequestOrderTest extends OneOrderFixture {
         cluster.release();
 
         assertThat(alice.heard(35, 11, 150)).endsWith("35=8 11=g1 150=5", "35=8 11=g2 150=5");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @Test
@@ -78,7 +78,7 @@ class RequestOrderTest extends OneOrderFixture {
         alice.write(held);
 
         assertThat(alice.heard(35, 11)).endsWith("35=9 11=g1");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @Test
@@ -92,7 +92,7 @@ class RequestOrderTest extends OneOrderFixture {
         alice.write(held);
 
         assertThat(alice.heard(35, 11)).endsWith("35=9 11=g1");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @ParameterizedTest
@@ -110,7 +110,7 @@ class RequestOrderTest extends OneOrderFixture {
         other.write(held);
 
         assertThat(other.heard(35, 11)).endsWith("35=9 11=g1");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @Test
@@ -128,7 +128,7 @@ class RequestOrderTest extends OneOrderFixture {
         other.write(held);
 
         assertThat(other.heard(35, 11)).endsWith("35=9 11=g1");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @Test
@@ -154,7 +154,7 @@ class RequestOrderTest extends OneOrderFixture {
         cluster.release();
         bench.settle();
 
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @Test
@@ -173,7 +173,7 @@ class RequestOrderTest extends OneOrderFixture {
         cluster.release();
         bench.settle();
 
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @Test
@@ -194,7 +194,7 @@ class RequestOrderTest extends OneOrderFixture {
         alice.send("G", replace("g1", "41=g0", 50) + "|62=" + alice.time(-60));
 
         assertThat(alice.heard(35, 58)).singleElement().asString().contains("35=9", "ValidUntilTime(62) has passed");
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @ParameterizedTest
@@ -213,7 +213,7 @@ class RequestOrderTest extends OneOrderFixture {
         both.forEach(fields -> alice.send("G", "97=Y|" + fields));
 
         assertThat(alice.heard(35, 11, 38)).containsExactly("35=9 11=g1", "35=8 11=g2 38=50");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @ParameterizedTest
@@ -401,7 +401,7 @@ class RequestOrderTest extends OneOrderFixture {
         reconnect();
         replay(number, type, sent, type.equals("F") ? "11=x|41=a|55=RAIN|54=1" : replace("x", "41=a", 50));
 
-        boolean untouched = !cluster.named("a").isFinal() && size() == 100;
+        boolean untouched = !cluster.named("a").isFinal() && size() == 100_00;
         assertThat(untouched).isEqualTo(orderLaterMillis > 0);
         assertThat(alice.heard(35, 11)).endsWith(untouched ? "35=9 11=x" : "35=8 11=x");
     }
@@ -458,7 +458,7 @@ class RequestOrderTest extends OneOrderFixture {
         }
 
         assertThat(other.heard(11, 150)).endsWith("11=g2 150=5");
-        assertThat(size()).isEqualTo(50);
+        assertThat(size()).isEqualTo(50_00);
     }
 
     @Test

@@ -127,7 +127,7 @@ class ReusedNameTest extends OneOrderFixture {
         alice.send("G", "11=e|41=b|55=RAIN|54=1|40=2|59=1|" + terms);
 
         assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @Test
@@ -136,11 +136,11 @@ class ReusedNameTest extends OneOrderFixture {
         alice = bench.logOn("alice");
         alice.queue("G", replace("e", "41=b", 500));
         alice.send("G", replace("f", "41=e", 600));
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
 
         alice.send("G", replace("g", "41=f|37=K001", 700));
 
-        assertThat(size()).isEqualTo(700);
+        assertThat(size()).isEqualTo(700_00);
     }
 
     @Test
@@ -230,7 +230,7 @@ class ReusedNameTest extends OneOrderFixture {
 
         alice.send("G", replace("e", "41=b", 500));
 
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     private void refuse(String id, String order) {

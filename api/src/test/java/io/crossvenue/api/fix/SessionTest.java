@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SessionTest {
     private static final String LOGON = "98=0|108=30|554=alice-key";
-    private static final Terms ONE = new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.GTC, 0);
+    private static final Terms ONE = new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.GTC, 0);
 
     private final Bench bench = new Bench();
 

@@ -93,7 +93,7 @@ class StockEngineTest {
         disconnect(false);
         cluster.apply(
                 new Command.Submit(new OrderKey("alice", "RAIN", "old"), terms, checked, Arrival.UNSEEN, false, false));
-        cluster.apply(new Command.Amend(2, new Amendment("r", 200, 0), checked, ""));
+        cluster.apply(new Command.Amend(2, new Amendment("r", 200_00, 0), checked, ""));
         cluster.fill("old", "alder", 5_000, 150, 0);
         cluster.route("old", "alder", 5_000, 50);
 

@@ -50,7 +50,7 @@ class DeskEditorTest {
         int firstStep = server.front.desk.revision() + 1;
         server.front.onDeskChange(() -> {
             if (server.front.desk.revision() == firstStep) {
-                long size = server.front.desk.trader(trader).limits().orderSize();
+                long size = server.front.desk.trader(trader).limits().orderContracts();
                 server.front
                         .change("other", new DeskChange.SetLimits(trader, new Limits(size, 0, 0, 7, 0, 0)))
                         .join();
@@ -62,8 +62,8 @@ class DeskEditorTest {
                 .isEqualTo(trader.equals("t1199") ? 504 : 200);
         server.call("POST", "/v1/admin/traders", OPERATOR, manyTraders("orderSize", 50));
 
-        assertThat(server.front.desk.trader(trader).limits().position()).isEqualTo(7);
-        assertThat(server.front.desk.trader("t1199").limits().orderSize()).isEqualTo(50);
+        assertThat(server.front.desk.trader(trader).limits().position()).isEqualTo(7_00);
+        assertThat(server.front.desk.trader("t1199").limits().orderSize()).isEqualTo(50_00);
     }
 
     private static String manyTraders(String column, int value) {

@@ -18,6 +18,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Outcome;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
@@ -251,7 +252,7 @@ class DeskModelTest {
         assertThat(contract.on(venue.name()).outcome() == Outcome.NO)
                 .isEqualTo(plain.cells.containsKey("opposite " + listing + " is"));
         ListingTerms terms = contract.termsOn(venue.name());
-        assertCell("terms " + listing + " minSize", terms.minSize());
+        assertCell("terms " + listing + " minSize", Sizes.whole(terms.minSize()));
         List<FeeSchedule> expected = IntStream.rangeClosed(0, DAYS)
                 .mapToObj(day -> {
                     List<Long> parts = PARTS.stream()
@@ -272,8 +273,8 @@ class DeskModelTest {
     }
 
     private void compare(String whose, Limits limits) {
-        assertCell("limit " + whose + " orderSize", limits.orderSize());
-        assertCell("limit " + whose + " position", limits.position());
+        assertCell("limit " + whose + " orderSize", limits.orderContracts());
+        assertCell("limit " + whose + " position", limits.positionContracts());
     }
 
     private void assertCell(String cell, long value) {

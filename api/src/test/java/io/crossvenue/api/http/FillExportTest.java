@@ -163,7 +163,7 @@ class FillExportTest {
     void anExportWithNoStartHasAStoredFillThatItsVenueDatedBefore1970() throws IOException {
         Order open = order(1, "a", 1);
         String child = open.fills().get(0).childId();
-        Fill early = new Fill(child, "early", "alder", 5_000, 1, 0, 1, 11, -1_000_000, LiquidityFlag.MAKER);
+        Fill early = new Fill(child, "early", "alder", 5_000, 1_00, 0, 1, 11, -1_000_000, LiquidityFlag.MAKER);
         server.front.onPage =
                 from -> page(null, ended(open, new Correction(Correction.Kind.LATE_FILL, "early", early)));
 

@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -97,8 +98,8 @@ final class ScriptedFront implements Front {
     /** An open order of Alice's with one fill of one contract at each of the versions 1 to {@code fills}. */
     static Order order(long number, String clientOrderId, int fills) {
         String id = "K" + number;
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_300, TimeInForce.GTC, 0);
-        Intent intent = new Intent(new Listing("alder", "C0", Outcome.YES), 5_000, 100, true, 0);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 5_300, TimeInForce.GTC, 0);
+        Intent intent = new Intent(new Listing("alder", "C0", Outcome.YES), 5_000, 100_00, true, 0);
         return new Order(
                 id,
                 number,
@@ -111,9 +112,10 @@ final class ScriptedFront implements Front {
                 false,
                 500,
                 Status.WORKING,
-                List.of(new Child(id + "-1", intent, ChildState.WORKING, fills, fills, 1, 2, 0, 0, "")),
+                List.of(new Child(
+                        id + "-1", intent, ChildState.WORKING, Sizes.of(fills), Sizes.of(fills), 1, 2, 0, 0, "")),
                 IntStream.rangeClosed(1, fills)
-                        .mapToObj(n -> new Fill(id + "-1", "e" + n, "alder", 5_000, 1, -10_000, n * 1_000_000L, n))
+                        .mapToObj(n -> new Fill(id + "-1", "e" + n, "alder", 5_000, 1_00, -10_000, n * 1_000_000L, n))
                         .toList(),
                 Arrival.UNSEEN,
                 List.of(),

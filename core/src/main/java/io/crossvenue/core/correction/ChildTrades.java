@@ -1,5 +1,6 @@
 package io.crossvenue.core.correction;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Correction.Kind;
@@ -16,7 +17,9 @@ record ChildTrades(TradeDraft draft, Child child) {
 
     /** Some of a trade's size, with its share of the fee. */
     static Fill part(Fill trade, long size) {
-        return trade.with(trade.price(), size, Math.round((double) trade.feeMicros() * size / trade.size()));
+        // Counted in contracts, so that the share is rounded as it was when older logs were written.
+        double share = trade.feeMicros() * Sizes.approximate(size) / Sizes.approximate(trade.size());
+        return trade.with(trade.price(), size, Math.round(share));
     }
 
     static long sizeOf(List<Fill> trades) {

@@ -3,6 +3,7 @@ package io.crossvenue.core.correction;
 import static io.crossvenue.core.correction.ChildTrades.part;
 import static io.crossvenue.core.correction.ChildTrades.sizeOf;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Fill;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -104,7 +105,7 @@ final class FillMatching {
         Fill shown = standIn.with(price, standIn.size(), standIn.feeMicros());
         boolean averages = pieces.stream().noneMatch(venue::busted)
                 && pieces.stream()
-                                .mapToLong(piece -> (piece.price() - price) * piece.size())
+                                .mapToLong(piece -> Sizes.valueMicros(piece.price() - price, piece.size()))
                                 .sum()
                         == 0;
         pieces.forEach(piece -> stand(averages || piece.price() == price ? shown : piece, piece));

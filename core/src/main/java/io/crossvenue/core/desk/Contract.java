@@ -38,7 +38,7 @@ public record Contract(String name, String title, List<Listing> listings, Map<St
             Names.checkSymbol(listing.symbol());
             Refusal.require(venues.add(listing.venue()), name + " is listed twice on " + listing.venue());
         }
-        terms.values().forEach(set -> set.feeParts().checked());
+        terms.values().forEach(ListingTerms::checked);
         return this;
     }
 

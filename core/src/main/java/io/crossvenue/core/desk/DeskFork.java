@@ -92,21 +92,22 @@ final class DeskFork {
             merged = merged.withTerms(
                     venue,
                     ListingTerms.of(
-                            terms.pick(ListingTerms::tick),
-                            terms.pick(ListingTerms::minSize),
-                            new FeeParts(
-                                    terms.sideOf(each -> each.feeParts().taker())
-                                            .feeParts()
-                                            .taker(),
-                                    terms.sideOf(each -> each.feeParts().maker())
-                                            .feeParts()
-                                            .maker(),
-                                    terms.sideOf(each -> each.feeParts().roundToMicros())
-                                            .feeParts()
-                                            .roundToMicros(),
-                                    terms.sideOf(each -> each.feeParts().rounding())
-                                            .feeParts()
-                                            .rounding())));
+                                    terms.pick(ListingTerms::tick),
+                                    terms.pick(ListingTerms::minSize),
+                                    new FeeParts(
+                                            terms.sideOf(each -> each.feeParts().taker())
+                                                    .feeParts()
+                                                    .taker(),
+                                            terms.sideOf(each -> each.feeParts().maker())
+                                                    .feeParts()
+                                                    .maker(),
+                                            terms.sideOf(each -> each.feeParts().roundToMicros())
+                                                    .feeParts()
+                                                    .roundToMicros(),
+                                            terms.sideOf(each -> each.feeParts().rounding())
+                                                    .feeParts()
+                                                    .rounding()))
+                            .withSizeStep(terms.pick(ListingTerms::sizeStep)));
         }
         return merged;
     }
@@ -144,10 +145,10 @@ final class DeskFork {
 
     private static Limits limits(Row<Limits> row) {
         return new Limits(
-                row.pick(Limits::orderSize),
+                row.pick(Limits::orderContracts),
                 row.pick(Limits::orderValueMicros),
                 row.pick(Limits::distance),
-                row.pick(Limits::position),
+                row.pick(Limits::positionContracts),
                 row.pick(Limits::messagesPerSec),
                 row.pick(Limits::children));
     }

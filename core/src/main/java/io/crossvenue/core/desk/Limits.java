@@ -1,18 +1,24 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Sizes;
 
 /**
- * Risk limits. In the desk's limits 0 means none; in a trader's own it means the desk's.
+ * Risk limits. In the desk's limits 0 means none; in a trader's own it means the desk's. Contracts are counted whole here.
  *
  * @param orderValueMicros size times what a contract can lose: the limit for a buy, 1 − limit for a sell
  * @param distance how far a limit may reach past the best price on any venue, in ten-thousandths of a dollar
- * @param position net contracts held in one contract, long or short, were every open order on that side to fill
+ * @param positionContracts net contracts held in one contract, long or short, were every open order on that side to fill
  * @param messagesPerSec submits and amendments on one shard
  * @param children for each parent
  */
 public record Limits(
-        long orderSize, long orderValueMicros, int distance, long position, int messagesPerSec, int children) {
+        long orderContracts,
+        long orderValueMicros,
+        int distance,
+        long positionContracts,
+        int messagesPerSec,
+        int children) {
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
     public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
@@ -22,10 +28,24 @@ public record Limits(
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
     public Limits checked() {
         Refusal.require(
-                orderSize >= 0 && orderValueMicros >= 0 && distance >= 0 && position >= 0 && messagesPerSec >= 0,
+                orderContracts >= 0
+                        && orderValueMicros >= 0
+                        && distance >= 0
+                        && positionContracts >= 0
+                        && messagesPerSec >= 0,
                 "a limit must not be negative");
         Refusal.require(children >= 0 && children <= CHILDREN_MAX, "children must be from 0 to " + CHILDREN_MAX);
         return this;
+    }
+
+    /** {@link #orderContracts} as a size. */
+    public long orderSize() {
+        return Sizes.ofAny(orderContracts);
+    }
+
+    /** {@link #positionContracts} as a size. */
+    public long position() {
+        return Sizes.ofAny(positionContracts);
     }
 
     public int childrenCap() {
@@ -37,10 +57,10 @@ public record Limits(
             return desk;
         }
         return new Limits(
-                orderSize != 0 ? orderSize : desk.orderSize,
+                orderContracts != 0 ? orderContracts : desk.orderContracts,
                 orderValueMicros != 0 ? orderValueMicros : desk.orderValueMicros,
                 distance != 0 ? distance : desk.distance,
-                position != 0 ? position : desk.position,
+                positionContracts != 0 ? positionContracts : desk.positionContracts,
                 messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
                 children != 0 ? children : desk.children);
     }

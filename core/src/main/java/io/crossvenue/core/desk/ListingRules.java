@@ -9,12 +9,14 @@ import java.util.stream.Stream;
 /**
  * What a child on one listing must obey now: the venue's terms in the desk, under the listing's own.
  *
+ * @param sizeStep a child's size must be a multiple of this, and so is each of its fills
  * @param expectedFee the schedule that ranks the venue
  * @param possibleFees every schedule under which a child that is open now could fill
  * @param takingFees those of them that could apply to a child that never rests
  */
 public record ListingRules(
         int tick,
+        long sizeStep,
         long minRestingSize,
         long minTakingSize,
         FeeSchedule expectedFee,
@@ -25,6 +27,7 @@ public record ListingRules(
     public static ListingRules of(VenueTerms venue, ListingTerms set, long wallMicros) {
         return new ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
+                set.sizeStepAt(venue),
                 set.minSize(),
                 0,
                 set.feeAt(venue, wallMicros),
@@ -43,6 +46,7 @@ public record ListingRules(
         FeeSchedule fee = published.fee();
         return new ListingRules(
                 published.tick() != 0 ? published.tick() : tick,
+                sizeStep,
                 Math.max(minRestingSize, published.minSize()),
                 minTakingSize,
                 fee == null ? expectedFee : fee,
@@ -53,17 +57,19 @@ public record ListingRules(
     public ListingRules withTick(int newTick) {
         return newTick == tick
                 ? this
-                : new ListingRules(newTick, minRestingSize, minTakingSize, expectedFee, possibleFees, takingFees);
+                : new ListingRules(
+                        newTick, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, takingFees);
     }
 
     /** With takers held to every announced fee, as they were up to 0.3.0. */
     public ListingRules withAllFeesForTakers() {
-        return new ListingRules(tick, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
+        return new ListingRules(tick, sizeStep, minRestingSize, minTakingSize, expectedFee, possibleFees, possibleFees);
     }
 
     public ListingRules withSizesAtLeast(long resting, long taking) {
         return new ListingRules(
                 tick,
+                sizeStep,
                 Math.max(minRestingSize, resting),
                 Math.max(minTakingSize, taking),
                 expectedFee,

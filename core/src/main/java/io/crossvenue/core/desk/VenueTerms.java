@@ -1,9 +1,11 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param laterFees the other announced changes, earliest first
  * @param logonName what the venue knows this cluster by. It never changes, because a venue finds a child only in the
  *     session that sent it, and ends an old leader's connection only for a logon to the same session.
+ * @param sizeStep every child's size and every fill's is a multiple of this many hundredths of a contract
  */
 public record VenueTerms(
         String name,
@@ -37,7 +40,8 @@ public record VenueTerms(
         long nextFeeFromMicros,
         List<AnnouncedFee> laterFees,
         SelfTrade selfTrade,
-        String logonName) {
+        String logonName,
+        @Hundredths long sizeStep) {
     public static final String DEFAULT_LOGON_NAME = "CROSSVENUE";
 
     /** The old schedule stays in the checks for this long after a change, in case our clock runs ahead. */
@@ -55,6 +59,7 @@ public record VenueTerms(
         laterFees = Objects.requireNonNullElse(laterFees, List.of());
         selfTrade = Objects.requireNonNullElse(selfTrade, SelfTrade.CANCEL_NEW);
         logonName = Objects.requireNonNullElse(logonName, DEFAULT_LOGON_NAME);
+        sizeStep = sizeStep == 0 ? Sizes.ONE : sizeStep; // Releases up to 0.4.0 stored none.
     }
 
     public VenueTerms(
@@ -70,13 +75,15 @@ public record VenueTerms(
                 0,
                 List.of(),
                 SelfTrade.CANCEL_NEW,
-                DEFAULT_LOGON_NAME);
+                DEFAULT_LOGON_NAME,
+                Sizes.ONE);
     }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
     public VenueTerms checked() {
         Names.check("venue", name);
         Refusal.require(tick >= 1 && tick <= Dollars.ONE / 2, "tick must be from 0.0001 to 0.5");
+        Sizes.checkStep(sizeStep);
         Refusal.require(messagesPerSec >= 1, "messagesPerSec must be at least 1");
         Refusal.require(queriesPerSec >= 0, "queriesPerSec must not be negative");
         Refusal.require(
@@ -151,6 +158,10 @@ public record VenueTerms(
         return edited(draft -> draft.selfTrade = handling);
     }
 
+    public VenueTerms withSizeStep(long step) {
+        return edited(draft -> draft.sizeStep = step);
+    }
+
     public VenueTerms loggingOnAs(String logon) {
         return edited(draft -> draft.logonName = logon);
     }
@@ -214,7 +225,8 @@ public record VenueTerms(
                 next == null ? 0 : next.fromMicros(),
                 draft.announced.stream().skip(1).toList(),
                 draft.selfTrade,
-                draft.logonName);
+                draft.logonName,
+                draft.sizeStep);
     }
 
     /** The terms that can change. The record's own components are stored, so they cannot be regrouped. */
@@ -227,6 +239,7 @@ public record VenueTerms(
         List<AnnouncedFee> announced;
         SelfTrade selfTrade;
         String logonName;
+        long sizeStep;
 
         Draft(VenueTerms old) {
             finality = old.finality;
@@ -237,6 +250,7 @@ public record VenueTerms(
             announced = old.announcedAfter(Long.MIN_VALUE);
             selfTrade = old.selfTrade;
             logonName = old.logonName;
+            sizeStep = old.sizeStep;
         }
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
@@ -53,12 +54,12 @@ public final class WorstFill {
     /** The largest child, up to {@code wanted}, that cannot break the limit at this price of the order's outcome. */
     public long sizeAt(int price, boolean resting, long wanted) {
         int own = ordered.price(price, listed);
-        long size = own % tick == 0 && tradable(own) ? wanted : 0;
+        long size = own % tick == 0 && tradable(own) ? Sizes.roundDown(wanted, rules.sizeStep()) : 0;
         List<FeeSchedule> fees = resting ? rules.possibleFees() : rules.takingFees();
         for (int i = 0; i < fees.size(); i++) {
             FeeSchedule fee = fees.get(i);
             if (resting) {
-                size = fee.sizeWithin(fee.maker(), own, marginMicros(own), size);
+                size = fee.sizeWithin(fee.maker(), own, marginMicros(own), size, rules.sizeStep());
             }
             if (resting && postOnly) {
                 continue;
@@ -67,7 +68,7 @@ public final class WorstFill {
             long steps = Math.min(
                     (side == Side.BUY ? own - 1 : Dollars.ONE - 1 - own) / fillStep,
                     Math.floorDiv(
-                            fee.worstMicros(fee.taker()) - marginMicros(own),
+                            fee.worstMicros(fee.taker(), rules.sizeStep()) - marginMicros(own),
                             fillStep * Dollars.MICROS_PER_PRICE_UNIT));
             size = size > 0 && steps >= 0 ? takingSize(fee, own, (int) steps, size) : size;
         }
@@ -81,7 +82,7 @@ public final class WorstFill {
     private long takingSize(FeeSchedule fee, int near, int steps, long wanted) {
         int far = better(near, steps * fillStep);
         int dearest = fee.taker().dearestPrice(Math.min(near, far), Math.max(near, far));
-        long size = fee.sizeWithin(fee.taker(), dearest, marginMicros(near), wanted);
+        long size = fee.sizeWithin(fee.taker(), dearest, marginMicros(near), wanted, rules.sizeStep());
         if (size == wanted || steps == 0) {
             return size;
         }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.money.Sizes;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -57,6 +58,15 @@ public final class ByteReader {
     public long signed() {
         long folded = number();
         return folded >>> 1 ^ -(folded & 1);
+    }
+
+    /** In hundredths of a contract. */
+    public long size() {
+        return skipsFractionMark() ? signed() : Sizes.ofAny(number());
+    }
+
+    public long signedSize() {
+        return skipsFractionMark() ? signed() : Sizes.ofAny(signed());
     }
 
     public long time(long baseMicros) {
@@ -135,6 +145,13 @@ public final class ByteReader {
         if (!holds) {
             throw new EncodingException(otherwise);
         }
+    }
+
+    private boolean skipsFractionMark() {
+        byte[] mark = ByteWriter.FRACTION;
+        boolean marked = at + 1 < bytes.length && bytes[at] == mark[0] && bytes[at + 1] == mark[1];
+        at += marked ? mark.length : 0;
+        return marked;
     }
 
     private int bounded(long count) {

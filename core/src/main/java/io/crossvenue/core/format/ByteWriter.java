@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.money.Sizes;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the parts of the binary formats. Equal values always give equal bytes, which the state's hash relies on. */
 public final class ByteWriter {
+    /** A 0 in two bytes, which {@link #number} never writes. */
+    static final byte[] FRACTION = {(byte) 0x80, 0};
+
     private static final int NUMBER_BYTES_MAX = 10;
 
     private byte[] bytes;
@@ -61,6 +65,16 @@ public final class ByteWriter {
     /** Short on either side of 0. */
     public ByteWriter signed(long value) {
         return number(value << 1 ^ value >> 63);
+    }
+
+    /** A size, as its number of contracts. One with a fraction is a mark that starts no number, and then its hundredths. */
+    public ByteWriter size(long hundredths) {
+        return Sizes.isWhole(hundredths) ? number(Sizes.whole(hundredths)) : fraction(hundredths);
+    }
+
+    /** A size that is short on either side of 0. */
+    public ByteWriter signedSize(long hundredths) {
+        return Sizes.isWhole(hundredths) ? signed(Sizes.whole(hundredths)) : fraction(hundredths);
     }
 
     /** A time that is short if it is 0 or near the base. The origin and 0 change places, so every value has a form. */
@@ -118,6 +132,10 @@ public final class ByteWriter {
             write.accept(this, items.get(i));
         }
         return this;
+    }
+
+    private ByteWriter fraction(long hundredths) {
+        return raw(FRACTION, 0, FRACTION.length).signed(hundredths);
     }
 
     private ByteWriter wideText(String text) {

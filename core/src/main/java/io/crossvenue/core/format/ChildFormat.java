@@ -26,7 +26,7 @@ public final class ChildFormat {
         listing(out, intent.listing());
         boolean expires = intent.expireMicros() != 0;
         out.number(intent.price())
-                .number(intent.size())
+                .size(intent.size())
                 .code((intent.resting() ? RESTS : 0)
                         | (expires ? EXPIRES : 0)
                         | (intent.expiresLate() ? LATE : 0)
@@ -37,7 +37,7 @@ public final class ChildFormat {
             out.time(intent.expireMicros(), baseMicros);
         }
         if (intent.askedSize() != 0) {
-            out.number(intent.askedSize());
+            out.size(intent.askedSize());
         }
         if (intent.finality() != null) {
             out.code(StoredCodes.FINALITY.of(intent.finality()));
@@ -47,7 +47,7 @@ public final class ChildFormat {
     public static Intent intent(ByteReader in, long baseMicros) {
         Listing listing = listing(in);
         int price = in.intNumber();
-        long size = in.number();
+        long size = in.size();
         int flags = in.code();
         ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY), "an intent has an unknown flag");
         return new Intent(
@@ -60,7 +60,7 @@ public final class ChildFormat {
                 in.name(),
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
                 (flags & LATE) != 0,
-                (flags & REDUCING) == 0 ? 0 : in.number(),
+                (flags & REDUCING) == 0 ? 0 : in.size(),
                 (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in));
     }
 
@@ -75,7 +75,7 @@ public final class ChildFormat {
     public static void execution(ByteWriter out, Execution execution, long baseMicros) {
         out.text(execution.execId())
                 .number(execution.price())
-                .number(execution.size())
+                .size(execution.size())
                 .signed(execution.feeMicros());
         out.time(execution.venueAtMicros(), baseMicros).code(StoredCodes.LIQUIDITY.of(execution.liquidity()));
         out.optional(
@@ -87,7 +87,7 @@ public final class ChildFormat {
         return new Execution(
                 in.text(),
                 in.intNumber(),
-                in.number(),
+                in.size(),
                 in.signed(),
                 in.time(baseMicros),
                 StoredCodes.LIQUIDITY.read(in),
@@ -106,9 +106,7 @@ public final class ChildFormat {
         }
         long base = parent.createdAtMicros();
         intent(out, child.intent(), base);
-        out.code(StoredCodes.CHILD_STATE.of(child.state()))
-                .number(child.filled())
-                .number(child.itemised());
+        out.code(StoredCodes.CHILD_STATE.of(child.state())).size(child.filled()).size(child.itemised());
         out.time(child.createdAtMicros(), base)
                 .time(child.acknowledgedAtMicros(), base)
                 .time(child.endedAtMicros(), base);
@@ -121,8 +119,8 @@ public final class ChildFormat {
                 place == 0 ? in.text() : OrderIds.child(parentId, place),
                 intent(in, base),
                 StoredCodes.CHILD_STATE.read(in),
-                in.number(),
-                in.number(),
+                in.size(),
+                in.size(),
                 in.time(base),
                 in.time(base),
                 in.time(base),
@@ -141,7 +139,7 @@ public final class ChildFormat {
         } else {
             out.number(0).text(fill.childId()).text(fill.venue());
         }
-        out.text(fill.execId()).number(fill.price()).number(fill.size()).signed(fill.feeMicros());
+        out.text(fill.execId()).number(fill.price()).size(fill.size()).signed(fill.feeMicros());
         out.time(fill.atMicros(), parent.createdAtMicros()).number(parent.version() - fill.version());
         out.time(fill.venueAtMicros(), parent.createdAtMicros()).code(StoredCodes.LIQUIDITY.of(fill.liquidity()));
     }
@@ -157,7 +155,7 @@ public final class ChildFormat {
                 in.text(),
                 venue,
                 in.intNumber(),
-                in.number(),
+                in.size(),
                 in.signed(),
                 in.time(base),
                 parentVersion - in.number(),
@@ -167,10 +165,10 @@ public final class ChildFormat {
 
     static void word(ByteWriter out, VenueWord word) {
         out.text(word.childId()).optional(word.execution(), (to, execution) -> execution(to, execution, 0));
-        out.number(word.filled()).flag(word.ended()).number(word.version());
+        out.size(word.filled()).flag(word.ended()).number(word.version());
     }
 
     static VenueWord word(ByteReader in) {
-        return new VenueWord(in.text(), in.optional(from -> execution(from, 0)), in.number(), in.flag(), in.number());
+        return new VenueWord(in.text(), in.optional(from -> execution(from, 0)), in.size(), in.flag(), in.number());
     }
 }

@@ -163,7 +163,7 @@ public final class OrderFormat {
 
     private static void step(ByteWriter out, OrderStep step, Order order) {
         out.number(order.version() - step.version()).time(step.atMicros(), order.createdAtMicros());
-        out.number(step.requested()).number(step.replaced()).number(step.size()).number(step.limit());
+        out.number(step.requested()).number(step.replaced()).size(step.size()).number(step.limit());
         out.flag(step.cancelling()).flag(step.cancelNamed());
         out.optional(step.pause(), (to, pause) -> to.flag(pause.unanswered()).code(StoredCodes.HOLD.of(pause.hold())));
     }
@@ -174,7 +174,7 @@ public final class OrderFormat {
                 in.time(base),
                 in.intNumber(),
                 in.intNumber(),
-                in.number(),
+                in.size(),
                 in.intNumber(),
                 in.flag(),
                 in.flag(),

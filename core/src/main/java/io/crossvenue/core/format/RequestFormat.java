@@ -31,7 +31,7 @@ public final class RequestFormat {
 
     public static void terms(ByteWriter out, Terms terms) {
         out.code(StoredCodes.SIDE.of(terms.side())).code(StoredCodes.OUTCOME.of(terms.outcome()));
-        out.number(terms.size()).number(terms.limit());
+        out.size(terms.size()).number(terms.limit());
         out.code(StoredCodes.TIME_IN_FORCE.of(terms.timeInForce())).number(terms.expireAtMicros());
         out.optional(terms.options().equals(OrderOptions.NONE) ? null : terms.options(), RequestFormat::options);
     }
@@ -40,7 +40,7 @@ public final class RequestFormat {
         return new Terms(
                 StoredCodes.SIDE.read(in),
                 StoredCodes.OUTCOME.read(in),
-                in.number(),
+                in.size(),
                 in.intNumber(),
                 StoredCodes.TIME_IN_FORCE.read(in),
                 in.number(),
@@ -49,13 +49,13 @@ public final class RequestFormat {
 
     public static void amendment(ByteWriter out, Amendment amendment) {
         out.text(amendment.id())
-                .number(amendment.size())
+                .size(amendment.size())
                 .number(amendment.limit())
                 .flag(amendment.setsLimit());
     }
 
     public static Amendment amendment(ByteReader in) {
-        return new Amendment(in.text(), in.number(), in.intNumber(), in.flag());
+        return new Amendment(in.text(), in.size(), in.intNumber(), in.flag());
     }
 
     public static void date(ByteWriter out, ChangeDate date) {
@@ -70,7 +70,7 @@ public final class RequestFormat {
 
     public static void arrival(ByteWriter out, Arrival arrival) {
         out.block(PackedList.bytesOf(arrival.seen(), RequestFormat::level));
-        out.text(arrival.bestVenue()).number(arrival.bestSize()).signed(arrival.bestSurplusMicros());
+        out.text(arrival.bestVenue()).size(arrival.bestSize()).signed(arrival.bestSurplusMicros());
         out.block(PackedList.bytesOf(arrival.passedOver(), RequestFormat::passedOver));
         out.signed(arrival.steppingAsideMicros());
     }
@@ -79,7 +79,7 @@ public final class RequestFormat {
         return new Arrival(
                 PackedList.of(in.block(), RequestFormat::level),
                 in.name(),
-                in.number(),
+                in.size(),
                 in.signed(),
                 PackedList.of(in.block(), RequestFormat::passedOver),
                 in.signed());
@@ -143,21 +143,18 @@ public final class RequestFormat {
     }
 
     private static void level(ByteWriter out, Level level) {
-        out.text(level.venue()).number(level.price()).signed(level.netMicros()).number(level.size());
+        out.text(level.venue()).number(level.price()).signed(level.netMicros()).size(level.size());
     }
 
     private static Level level(ByteReader in) {
-        return new Level(in.text(), in.intNumber(), in.signed(), in.number());
+        return new Level(in.text(), in.intNumber(), in.signed(), in.size());
     }
 
     private static void passedOver(ByteWriter out, PassedOver level) {
-        out.text(level.venue())
-                .number(level.price())
-                .number(level.size())
-                .code(StoredCodes.PASSED_OVER.of(level.why()));
+        out.text(level.venue()).number(level.price()).size(level.size()).code(StoredCodes.PASSED_OVER.of(level.why()));
     }
 
     private static PassedOver passedOver(ByteReader in) {
-        return new PassedOver(in.text(), in.intNumber(), in.number(), StoredCodes.PASSED_OVER.read(in));
+        return new PassedOver(in.text(), in.intNumber(), in.size(), StoredCodes.PASSED_OVER.read(in));
     }
 }

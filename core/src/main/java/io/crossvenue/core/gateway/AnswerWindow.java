@@ -1,6 +1,7 @@
 package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.money.Sizes;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -39,10 +40,10 @@ final class AnswerWindow {
         return fillsAwaited < (forSweep ? FILLS_MAX / 2 : FILLS_MAX) || time.nowNs() - askedNs >= PATIENCE_NS;
     }
 
-    /** The query asks for the fills within this much size, so they are no more than that. */
+    /** The query asks for the fills within this much size, which are seldom more than one for each contract. */
     void asked(long queryId, long size) {
         askedNs = time.nowNs();
-        long fills = Math.min(size, (long) expectedFills);
+        long fills = (long) Math.min(Math.ceil(Sizes.approximate(size)), expectedFills);
         // A venue that answers nothing must not lengthen the queue for ever.
         if (fills > 0 && fillsAwaited < FILLS_MAX) {
             unanswered.add(new Unanswered(queryId, fills));

@@ -2,6 +2,7 @@ package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueReport;
@@ -119,8 +120,8 @@ final class ReplyJudge {
         listener.untrustworthy(
                 venue,
                 answer.childId(),
-                "answered that it is live, with " + answer.filled() + " filled, after it had ended with "
-                        + watch.filled);
+                "answered that it is live, with " + Sizes.text(answer.filled()) + " filled, after it had ended with "
+                        + Sizes.text(watch.filled));
         if (!watch.liveAfterEnd) {
             watch.liveAfterEnd = true;
             logCancel(watch);

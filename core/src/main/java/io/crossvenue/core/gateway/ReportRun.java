@@ -62,8 +62,8 @@ final class ReportRun {
             total += fill.size();
         }
         boolean stateFits = switch (report.state()) {
-            case WORKING, CANCELLED -> total < watch.venueOrder.size();
-            case FILLED -> total == watch.venueOrder.size();
+            case WORKING, CANCELLED -> total < watch.venueOrder.sizeHundredths();
+            case FILLED -> total == watch.venueOrder.sizeHundredths();
             case PENDING, REJECTED, LOST, ABANDONED -> false;
         };
         return stateFits

@@ -72,7 +72,7 @@ final class SideInquiries {
             if (inquiry.cancels()) {
                 poller.scheduler.cancelStray(child.childId(), () -> current.cancel(child));
             }
-            poller.scheduler.queueSideQuery(child, () -> poller.query(inquiry, current, child.size()));
+            poller.scheduler.queueSideQuery(child, () -> poller.query(inquiry, current, child.sizeHundredths()));
         }
         inquiry.alarm = time.after(inquiry.delayNs(), () -> ask(inquiry, false));
     }

@@ -318,7 +318,7 @@ final class StatusPoller {
         }
         health.sent();
         boolean fillsHeard = watch.writtenNs != ChildWatch.NEVER && watch.writtenNs - logonNs >= 0;
-        query(watch, Objects.requireNonNull(session), fillsHeard ? watch.filled : watch.venueOrder.size());
+        query(watch, Objects.requireNonNull(session), fillsHeard ? watch.filled : watch.venueOrder.sizeHundredths());
         watch.queried();
         if (watch.alarm == null) {
             watch.suspect = true;

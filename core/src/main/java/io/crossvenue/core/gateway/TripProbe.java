@@ -50,7 +50,7 @@ final class TripProbe {
                 && poller.scheduler.takeSpareQuery()) {
             queryId = poller.newQueryId();
             askedNs = now;
-            session.query(subject, queryId, subject.size());
+            session.query(subject, queryId, subject.sizeHundredths());
         }
         time.after(EVERY_NS, this::ask);
     }

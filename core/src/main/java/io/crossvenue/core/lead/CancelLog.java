@@ -5,6 +5,7 @@ import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
@@ -99,7 +100,7 @@ final class CancelLog {
             proposals.propose(new HistoryCommand.HistoryLost(
                     0,
                     0,
-                    child.venue() + " has reduced " + child.id() + " to " + size
+                    child.venue() + " has reduced " + child.id() + " to " + Sizes.text(size)
                             + ", and the log has no such request"));
         }
     }

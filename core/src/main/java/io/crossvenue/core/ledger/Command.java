@@ -1,6 +1,7 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.correction.ChildReport;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -64,7 +65,7 @@ public sealed interface Command
             long order,
             String childId,
             ChildState state,
-            long filled,
+            @Hundredths long filled,
             List<Execution> executions,
             int queries,
             String reason)

@@ -38,10 +38,11 @@ final class FeeCheck {
     /** No fee is lower than this: nothing, or the venue's best rebate, however the fill was cut up and rounded. */
     static long least(Ledger ledger, VenueTerms venue, Order order, Child child, Execution fill, long atMicros) {
         int price = venuePrice(order, child, fill.price());
+        ListingTerms terms = termsOf(ledger, order, child);
         long least = 0;
         for (long when : new long[] {child.createdAtMicros(), atMicros}) {
-            FeeSchedule fee = termsOf(ledger, order, child).feeAt(venue, when);
-            for (long piece : new long[] {1, fill.size()}) {
+            FeeSchedule fee = terms.feeAt(venue, when);
+            for (long piece : new long[] {terms.sizeStepAt(venue), fill.size()}) {
                 long lower =
                         Math.min(fee.feeMicros(fee.maker(), price, piece), fee.feeMicros(fee.taker(), price, piece));
                 least = Math.min(least, lower * (fill.size() / piece));
@@ -51,7 +52,7 @@ final class FeeCheck {
     }
 
     /** A listing's terms go with its symbol, so a child on an earlier symbol has none. */
-    private static ListingTerms termsOf(Ledger ledger, Order order, Child child) {
+    static ListingTerms termsOf(Ledger ledger, Order order, Child child) {
         Contract contract = ledger.desk().contract(order.key().contract());
         return ledger.rules().atLeast(LedgerRules.FROM_0_4)
                         && contract != null

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -72,9 +73,12 @@ public final class HandSettlement {
     private static void requirePossible(
             Ledger ledger, VenueTerms venue, OrderDraft draft, Child child, Execution fill) {
         String of = " of fill '" + fill.execId() + "' ";
+        long step = FeeCheck.termsOf(ledger, draft.old, child).sizeStepAt(venue);
         Refusal.require(
-                fill.size() >= 1 && fill.size() <= child.intent().size(),
-                "size" + of + "must be from 1 to the child's " + child.intent().size());
+                fill.size() >= step && fill.size() <= child.intent().size(),
+                "size" + of + "must be from " + Sizes.text(step) + " to the child's "
+                        + Sizes.text(child.intent().size()));
+        Refusal.require(fill.size() % step == 0, "size" + of + "must be a multiple of " + Sizes.text(step));
         Refusal.require(fill.price() > 0 && fill.price() < Dollars.ONE, "price" + of + "must be above 0 and below 1");
         Refusal.require(
                 draft.old.terms().side().cost(fill.price() - child.intent().price()) <= 0,

@@ -5,6 +5,7 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -85,7 +86,7 @@ final class Interventions {
         conflictIf(
                 wanted.size() < order.filled(),
                 RefusalCode.BELOW_FILLED,
-                "size is below the " + order.filled() + " already filled");
+                "size is below the " + Sizes.text(order.filled()) + " already filled");
         boolean retreats = wanted.size() <= latest.size() && !bolder(wanted, latest);
         if (!order.timeline().kept()
                 && order.amendmentCount() >= WAITING_MAX
@@ -108,7 +109,7 @@ final class Interventions {
         draft.amendments = GrowingList.plus(draft.amendments, amendment);
         draft.amending = wanted;
         draft.amendedAt = amend.date();
-        draft.note(amend.by(), AMENDED + wanted.size() + " at " + Dollars.priceText(wanted.limit()));
+        draft.note(amend.by(), AMENDED + Sizes.text(wanted.size()) + " at " + Dollars.priceText(wanted.limit()));
     }
 
     /** Returns whether the terms that the order was changing to are now in force. */
@@ -146,7 +147,7 @@ final class Interventions {
                 .sum();
         conflictIf(
                 filled < child.filled() && !totalInDoubt,
-                child.venue() + " reported " + child.filled() + " filled; give all of those fills");
+                child.venue() + " reported " + Sizes.text(child.filled()) + " filled; give all of those fills");
         conflictIf(!fills.contradiction().isEmpty(), "these fills would mean that the venue " + fills.contradiction());
         ChildState state = filled >= child.intent().size()
                 ? ChildState.FILLED
@@ -168,7 +169,7 @@ final class Interventions {
     }
 
     static String settled(String childId, long filled, String note) {
-        return "settled " + childId + " by hand with " + filled + " filled: " + note;
+        return "settled " + childId + " by hand with " + Sizes.text(filled) + " filled: " + note;
     }
 
     static void resume(Desk desk, OrderDraft draft, String by, LedgerRules rules) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -46,7 +47,8 @@ public sealed interface OrderEdit extends Command {
     }
 
     /** A resting child is to be made smaller where it stands. The request leaves once this has committed. */
-    record ReduceChild(long order, String childId, long size) implements OrderEdit {
+    record ReduceChild(
+            long order, String childId, @Hundredths long size) implements OrderEdit {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             OrderDraft draft = ledger.draft(order, atMicros);
@@ -55,7 +57,8 @@ public sealed interface OrderEdit extends Command {
     }
 
     /** The child's venue says that this is now its whole size, which frees the rest. */
-    record ChildReduced(long order, String childId, long size) implements OrderEdit {
+    record ChildReduced(
+            long order, String childId, @Hundredths long size) implements OrderEdit {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             OrderDraft draft = ledger.draft(order, atMicros);

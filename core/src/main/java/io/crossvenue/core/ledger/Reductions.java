@@ -12,7 +12,7 @@ final class Reductions {
     static boolean ask(OrderDraft draft, String childId, long size) {
         Child child = draft.child(childId);
         Intent intent = child.intent();
-        if (child.state().ended() || !intent.resting() || size < 1 || size >= intent.leastSize()) {
+        if (child.state().ended() || !intent.resting() || size <= 0 || size >= intent.leastSize()) {
             return false;
         }
         draft.replace(child.with(intent.sized(intent.size(), size)));

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.correction.CorrectionMerge;
 import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -116,7 +117,7 @@ final class ReportMerge {
         }
         if (execution.restatement() == null
                 && draft.old.terms().surplusMicros(execution.price(), execution.size(), execution.feeMicros()) < 0) {
-            contradiction = "filled " + execution.size() + " at " + Dollars.priceText(execution.price())
+            contradiction = "filled " + Sizes.text(execution.size()) + " at " + Dollars.priceText(execution.price())
                     + " with a fee of " + Dollars.moneyText(execution.feeMicros()) + ", which breaks the limit";
         }
         itemised += execution.size();
@@ -147,16 +148,18 @@ final class ReportMerge {
 
     private void check(long filled, ChildState state) {
         if (filled > child.intent().size() && filled > child.filled()) {
-            contradiction =
-                    "reported " + filled + " filled of " + child.intent().size();
+            contradiction = "reported " + Sizes.text(filled) + " filled of "
+                    + Sizes.text(child.intent().size());
         } else if (child.state().ended() && (filled > child.filled() || !state.ended())) {
-            contradiction = "reported it live, with " + filled + " filled, after it had ended with " + child.filled();
+            contradiction = "reported it live, with " + Sizes.text(filled) + " filled, after it had ended with "
+                    + Sizes.text(child.filled());
         } else if (report.state().endedByVenue() && report.filled() < filled) {
-            contradiction = "ended it with " + report.filled() + " filled, having reported " + filled;
+            contradiction =
+                    "ended it with " + Sizes.text(report.filled()) + " filled, having reported " + Sizes.text(filled);
         } else if (report.state() == ChildState.FILLED
                 && filled < child.intent().size()) {
-            contradiction =
-                    "called it filled at " + filled + " of " + child.intent().size();
+            contradiction = "called it filled at " + Sizes.text(filled) + " of "
+                    + Sizes.text(child.intent().size());
         }
     }
 

@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Order;
@@ -41,10 +42,10 @@ public final class RiskCheck {
         }
         Limits limits = desk.limitsOf(key.trader());
         if (limits.orderSize() != 0 && terms.size() > limits.orderSize()) {
-            throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + limits.orderSize());
+            throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + Sizes.text(limits.orderSize()));
         }
         int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
-        long value = atStake * Dollars.MICROS_PER_PRICE_UNIT * terms.size();
+        long value = Sizes.valueMicros(atStake, terms.size());
         if (limits.orderValueMicros() != 0 && value > limits.orderValueMicros()) {
             throw new Refusal(
                     RefusalCode.VALUE_LIMIT,
@@ -56,8 +57,8 @@ public final class RiskCheck {
             if (position > limits.position()) {
                 throw new Refusal(
                         RefusalCode.POSITION_LIMIT,
-                        "position in " + key.contract() + " could reach " + position + ", over the limit of "
-                                + limits.position());
+                        "position in " + key.contract() + " could reach " + Sizes.text(position)
+                                + ", over the limit of " + Sizes.text(limits.position()));
             }
         }
     }
@@ -79,7 +80,7 @@ public final class RiskCheck {
                 !order.isFinal() && order.stop() == null && order.amending() == null, "the order takes no children");
         Refusal.require(ledger.kills().by(order) == null, "a kill switch is stopping the order");
         Refusal.require(!order.atChildCap(), "the order is at its cap on children");
-        Refusal.require(intent.size() >= 1 && intent.size() <= order.free(), "the order could overfill");
+        Refusal.require(intent.size() > 0 && intent.size() <= order.free(), "the order could overfill");
         Refusal.require(ledger.mayRouteTo(name), "routing to the venue has stopped");
         Refusal.require(!intent.resting() || !order.terms().immediate(), "an immediate order cannot rest");
         Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");

@@ -42,7 +42,7 @@ public final class Dollars {
         return text(micros, 6);
     }
 
-    private static long scaled(String field, BigDecimal dollars, int decimals) {
+    static long scaled(String field, BigDecimal dollars, int decimals) {
         BigDecimal plain = dollars.stripTrailingZeros();
         if (plain.scale() > decimals) {
             throw new Refusal(Refusal.Kind.INVALID, field + " may have at most " + decimals + " decimals");

@@ -6,6 +6,9 @@ import io.crossvenue.core.Refusal;
 
 /** What a venue charges for a fill. Prices here are the venue's own. */
 public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Rounding rounding) {
+    /** A fee for each contract, in the units of {@link FeeRates#perContract}, times a size is in these units. */
+    private static final long FINEST_PER_MICRO = FINE_PER_MICRO * Sizes.ONE;
+
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
     public FeeSchedule checked() {
         Refusal.require(roundToMicros >= 1 && roundToMicros <= 1_000_000, "roundTo must be from 0.000001 to 1");
@@ -17,11 +20,16 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
     /** The exact fee of one fill. */
     public long feeMicros(FeeRates rates, int price, long size) {
         long each = rates.perContract(price);
-        // Whole millionths and the rest are multiplied apart, so that the largest order cannot overflow.
-        long fine = Math.floorMod(each, FINE_PER_MICRO) * size;
-        long micros = Math.floorDiv(each, FINE_PER_MICRO) * size + fine / FINE_PER_MICRO;
-        long rest = Math.floorMod(micros, roundToMicros) * FINE_PER_MICRO + fine % FINE_PER_MICRO;
-        return rounding.apply(Math.floorDiv(micros, roundToMicros), rest, roundToMicros * FINE_PER_MICRO)
+        // Whole millionths and whole contracts are multiplied apart from the rest, so that the largest fill cannot
+        // overflow.
+        long contracts = size / Sizes.ONE;
+        long fine = Math.floorMod(each, FINE_PER_MICRO) * contracts;
+        long finest = fine % FINE_PER_MICRO * Sizes.ONE + each * (size % Sizes.ONE);
+        long micros = Math.floorDiv(each, FINE_PER_MICRO) * contracts
+                + fine / FINE_PER_MICRO
+                + Math.floorDiv(finest, FINEST_PER_MICRO);
+        long rest = Math.floorMod(micros, roundToMicros) * FINEST_PER_MICRO + Math.floorMod(finest, FINEST_PER_MICRO);
+        return rounding.apply(Math.floorDiv(micros, roundToMicros), rest, roundToMicros * FINEST_PER_MICRO)
                 * roundToMicros;
     }
 
@@ -30,26 +38,27 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
         return Math.floorDiv(rates.perContract(price) + FINE_PER_MICRO / 2, FINE_PER_MICRO);
     }
 
-    /** No fill at any price costs more than this for each contract. */
-    public long worstMicros(FeeRates rates) {
-        return Math.floorDiv(rates.perContractMax(), FINE_PER_MICRO) + 1 + roundToMicros;
+    /** No fill at any price, of this size or more, costs more than this for each contract. */
+    public long worstMicros(FeeRates rates, long leastSize) {
+        return Math.floorDiv(rates.perContractMax(), FINE_PER_MICRO)
+                + 1
+                - Math.floorDiv(-roundToMicros * Sizes.ONE, leastSize);
     }
 
     /**
      * The largest size, up to {@code wanted}, such that no fill of that size or less at this price pays more than
-     * {@code marginMicros} for each contract.
+     * {@code marginMicros} for each contract. Fills, {@code wanted} and the result are multiples of {@code step}.
      */
-    public long sizeWithin(FeeRates rates, int price, long marginMicros, long wanted) {
+    public long sizeWithin(FeeRates rates, int price, long marginMicros, long wanted, long step) {
         long room = marginMicros * FINE_PER_MICRO - rates.perContract(price);
-        // Rounding adds less than one step to a fill, and from this size on the room alone covers that.
-        long toCheck = room > 0 ? Math.min(wanted, roundToMicros * FINE_PER_MICRO / room) : wanted;
-        for (long size = 1; size <= toCheck; size++) {
-            long allowed = marginMicros * size;
-            if (feeMicros(rates, price, size) > allowed) {
-                return size - 1;
+        // Rounding adds less than roundTo to a fill, and from this size on the room alone covers that.
+        long toCheck = room > 0 ? Math.min(wanted, roundToMicros * FINEST_PER_MICRO / room) : wanted;
+        for (long size = step; size <= toCheck; size += step) {
+            if (feeMicros(rates, price, size) > Sizes.totalMicros(marginMicros, size)) {
+                return size - step;
             }
-            // From an even number of rounding steps the pattern repeats, with at least as much room as before.
-            if (room >= 0 && allowed % (2 * roundToMicros) == 0) {
+            // From an even multiple of roundTo the pattern repeats, with at least as much room as before.
+            if (room >= 0 && marginMicros * size % (2 * roundToMicros * Sizes.ONE) == 0) {
                 break;
             }
         }

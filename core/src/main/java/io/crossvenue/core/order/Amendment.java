@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.Refusal;
 
 /**
@@ -8,7 +9,7 @@ import io.crossvenue.core.Refusal;
  * @param id makes a repeat harmless, and afterwards finds the order as its {@code clientOrderId} does
  * @param setsLimit tells a new limit of 0 from no new limit
  */
-public record Amendment(String id, long size, int limit, boolean setsLimit) {
+public record Amendment(String id, @Hundredths long size, int limit, boolean setsLimit) {
     public Amendment {
         setsLimit |= limit != 0;
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,7 @@ import java.util.Set;
 public record Arrival(
         List<Level> seen,
         String bestVenue,
-        long bestSize,
+        @Hundredths long bestSize,
         long bestSurplusMicros,
         List<PassedOver> passedOver,
         long steppingAsideMicros) {

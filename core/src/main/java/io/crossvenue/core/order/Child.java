@@ -1,5 +1,7 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
+
 /**
  * One order at one venue. Times are the leader's, and 0 until they happen.
  *
@@ -12,8 +14,8 @@ public record Child(
         String id,
         Intent intent,
         ChildState state,
-        long filled,
-        long itemised,
+        @Hundredths long filled,
+        @Hundredths long itemised,
         long createdAtMicros,
         long acknowledgedAtMicros,
         long endedAtMicros,

@@ -1,6 +1,7 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,7 +57,7 @@ public record Correction(Kind kind, String id, Fill trade) implements TradeList.
 
     /** In words, for alerts and an order's history. */
     public String describe() {
-        String figures = trade.size() + " at " + Dollars.priceText(trade.price()) + ", fee "
+        String figures = Sizes.text(trade.size()) + " at " + Dollars.priceText(trade.price()) + ", fee "
                 + Dollars.moneyText(trade.feeMicros());
         return switch (kind) {
             case BUST -> "bust of " + trade.execId() + " on " + trade.venue() + " takes back " + figures;

@@ -1,6 +1,8 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.StorableText;
+import io.crossvenue.core.money.Sizes;
 import java.util.Objects;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public record Execution(
         String execId,
         int price,
-        long size,
+        @Hundredths long size,
         long feeMicros,
         long venueAtMicros,
         LiquidityFlag liquidity,
@@ -39,7 +41,7 @@ public record Execution(
     }
 
     public boolean feePossible() {
-        long most = Math.min(size, Terms.SIZE_MAX) * FEE_MAX_MICROS;
+        long most = Sizes.totalMicros(FEE_MAX_MICROS, Math.max(0, Math.min(size, Terms.SIZE_MAX)));
         return feeMicros >= -most && feeMicros <= most;
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import java.util.Objects;
 
 /**
@@ -15,7 +16,7 @@ public record Fill(
         String execId,
         String venue,
         int price,
-        long size,
+        @Hundredths long size,
         long feeMicros,
         long atMicros,
         long version,

@@ -1,6 +1,8 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
+
 /** A trader's net YES contracts in one contract, from finished orders up to and including a version. */
-public record Holding(long netYes, long throughVersion) {
+public record Holding(@Hundredths long netYes, long throughVersion) {
     public static final Holding NONE = new Holding(0, 0);
 }

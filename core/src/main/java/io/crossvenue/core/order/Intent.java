@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,14 @@ import org.jspecify.annotations.Nullable;
 public record Intent(
         Listing listing,
         int price,
-        long size,
+        @Hundredths long size,
         boolean resting,
         long lastEntryMicros,
         int tick,
         String fence,
         long expireMicros,
         boolean expiresLate,
-        long askedSize,
+        @Hundredths long askedSize,
         @Nullable LeftUnder finality) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,7 @@ public record OrderStep(
         long atMicros,
         int requested,
         int replaced,
-        long size,
+        @Hundredths long size,
         int limit,
         boolean cancelling,
         boolean cancelNamed,

@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import java.util.Comparator;
 import java.util.List;
 
@@ -9,7 +10,8 @@ import java.util.List;
  * @param price of the best such level, in the order's outcome
  * @param size of all such levels
  */
-public record PassedOver(String venue, int price, long size, Why why) {
+public record PassedOver(
+        String venue, int price, @Hundredths long size, Why why) {
 
     /** Why an order that takes all it can gets no more, with these levels passed over. */
     public static Stop shortfall(List<PassedOver> levels) {

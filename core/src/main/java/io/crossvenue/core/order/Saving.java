@@ -1,6 +1,7 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
@@ -46,7 +47,7 @@ public record Saving(long size, long micros) {
         long surplus = arrival.bestSurplusMicros();
         for (Level level : arrival.levelsOfBestVenue()) {
             long surplusEach = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT - level.netMicros());
-            Part part = new Part(level.size(), surplusEach * level.size());
+            Part part = new Part(level.size(), Sizes.totalMicros(surplusEach, level.size()));
             parts.add(part);
             size -= part.size;
             surplus -= part.surplusMicros;

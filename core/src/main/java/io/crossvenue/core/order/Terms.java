@@ -1,24 +1,27 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.util.Objects;
 
 /**
  * What a trader asks for.
  *
+ * @param size in hundredths of a contract, as is every size in an order
  * @param limit net of fees, as a price of {@code outcome}
  * @param expireAtMicros 0 unless the order is {@code GTD}
  */
 public record Terms(
         Side side,
         Outcome outcome,
-        long size,
+        @Hundredths long size,
         int limit,
         TimeInForce timeInForce,
         long expireAtMicros,
         OrderOptions options) {
-    public static final long SIZE_MAX = 10_000_000;
+    public static final long SIZE_MAX = 10_000_000 * Sizes.ONE;
 
     public Terms {
         options = Objects.requireNonNullElse(options, OrderOptions.NONE); // Format version 1 has none.
@@ -39,7 +42,8 @@ public record Terms(
     }
 
     static void checkSize(long size) {
-        Refusal.require(size >= 1 && size <= SIZE_MAX, "size must be from 1 to " + SIZE_MAX);
+        Refusal.require(size >= Sizes.ONE && size <= SIZE_MAX, "size must be from 1 to " + Sizes.text(SIZE_MAX));
+        Refusal.require(Sizes.isWhole(size), "size must be a whole number of contracts");
     }
 
     /** A buy may offer 1 and a sell may ask 0, so that the last tick can be reached where its fee rounds up. */
@@ -81,7 +85,7 @@ public record Terms(
     }
 
     /** What a trade at a price of this outcome saves against the limit, net of its fee. Below 0 breaks the limit. */
-    public long surplusMicros(int price, long contracts, long feeMicros) {
-        return side.cost(limit - price) * Dollars.MICROS_PER_PRICE_UNIT * contracts - feeMicros;
+    public long surplusMicros(int price, long tradeSize, long feeMicros) {
+        return Sizes.valueMicros(side.cost(limit - price), tradeSize) - feeMicros;
     }
 }

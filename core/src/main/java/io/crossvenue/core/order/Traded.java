@@ -1,6 +1,6 @@
 package io.crossvenue.core.order;
 
-import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.util.List;
 
 /**
@@ -16,8 +16,8 @@ public record Traded(long size, long feesMicros, long averageNetMicros) {
         for (Fill fill : fills) {
             size += fill.size();
             fees += fill.feeMicros();
-            gross += fill.price() * fill.size() * Dollars.MICROS_PER_PRICE_UNIT;
+            gross += Sizes.valueMicros(fill.price(), fill.size());
         }
-        return new Traded(size, fees, size == 0 ? 0 : Math.floorDiv(gross + side.cost(fees) + size / 2, size));
+        return new Traded(size, fees, size == 0 ? 0 : Sizes.eachMicros(gross + side.cost(fees), size));
     }
 }

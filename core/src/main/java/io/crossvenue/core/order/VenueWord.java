@@ -1,5 +1,7 @@
 package io.crossvenue.core.order;
 
+import io.crossvenue.core.Hundredths;
+import io.crossvenue.core.money.Sizes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,14 +13,18 @@ import org.jspecify.annotations.Nullable;
  * @param ended the child ended with that size
  * @param version the parent's version that first held this
  */
-public record VenueWord(String childId, @Nullable Execution execution, long filled, boolean ended, long version)
-        implements TradeList.Item {
+public record VenueWord(
+        String childId,
+        @Nullable Execution execution,
+        @Hundredths long filled,
+        boolean ended,
+        long version) implements TradeList.Item {
 
     /** A repeat has the same one. */
     @Override
     public String id() {
         if (execution == null) {
-            return (ended ? "ended " : "filled ") + filled;
+            return (ended ? "ended " : "filled ") + Sizes.text(filled);
         }
         Restatement restatement = execution.restatement();
         return restatement == null ? "fill " + execution.execId() : "correction " + restatement.id();

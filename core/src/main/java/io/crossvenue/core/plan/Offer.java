@@ -6,6 +6,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Offer(Book book, ListingRules rules, List<Level> levels) {
     /** A fee that rounds down may admit only part of a level, which is then taken in bites. Those of this size always are. */
-    private static final long BITE_MIN = 16;
+    private static final long BITE_MIN = Sizes.of(16);
 
     /** Smaller ones are taken if so many would be enough. With no bound, they would be most of the desk's children. */
     private static final long SMALL_BITES_MAX = 32;
@@ -73,7 +74,8 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
                     - (oneChild ? total : 0);
-            long size = Math.min(wanted - total, free.of(yesPrice, ladder.size(rank)));
+            long size =
+                    Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
             if (room <= 0 || (room < BITE_MIN && room * SMALL_BITES_MAX < size)) {
                 break;
             }
@@ -169,7 +171,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         for (int i = 0; i < levels.size(); i++) {
             Level level = levels.get(i);
             long levelFee = feeMicros(terms, level.price(), level.size());
-            gross += level.price() * Dollars.MICROS_PER_PRICE_UNIT * level.size();
+            gross += Sizes.valueMicros(level.price(), level.size());
             fees += levelFee;
             surplus += terms.surplusMicros(level.price(), level.size(), levelFee);
         }

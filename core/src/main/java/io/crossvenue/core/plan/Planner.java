@@ -1,6 +1,7 @@
 package io.crossvenue.core.plan;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -39,7 +40,7 @@ public final class Planner {
                 size,
                 (offer, level, part) -> terms.side()
                         .cost(level.price() * Dollars.MICROS_PER_PRICE_UNIT
-                                + terms.side().cost(offer.feeMicros(terms, level.price(), part) / part)));
+                                + terms.side().cost(offer.feeMicros(terms, level.price(), part) * Sizes.ONE / part)));
         return Offer.surplusMicros(rounded, terms) > Offer.surplusMicros(plain, terms) ? rounded : plain;
     }
 
@@ -53,9 +54,8 @@ public final class Planner {
             for (int i = 0; i < next.length; i++) {
                 List<Level> levels = offers.get(i).levels();
                 Level level = next[i] < levels.size() ? levels.get(next[i]) : null;
-                long cost = level == null
-                        ? Long.MAX_VALUE
-                        : costEach.of(offers.get(i), level, Math.min(left, level.size()));
+                long part = level == null ? 0 : partOf(offers.get(i), level, left);
+                long cost = level == null || part == 0 ? Long.MAX_VALUE : costEach.of(offers.get(i), level, part);
                 if (cost < bestCost) {
                     best = i;
                     bestCost = cost;
@@ -70,7 +70,7 @@ public final class Planner {
                 legs.add(new Offer(offer.book(), offer.rules(), new ArrayList<>(2)));
             }
             Level level = offer.levels().get(next[best]++);
-            long part = Math.min(left, level.size());
+            long part = partOf(offer, level, left);
             legs.get(legOf[best]).levels().add(withSize(level, part));
             left -= part;
         }
@@ -118,6 +118,10 @@ public final class Planner {
             }
         }
         return left;
+    }
+
+    private static long partOf(Offer offer, Level level, long left) {
+        return Sizes.roundDown(Math.min(left, level.size()), offer.rules().sizeStep());
     }
 
     private static Level withSize(Level level, long size) {

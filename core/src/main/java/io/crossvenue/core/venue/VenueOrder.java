@@ -10,6 +10,7 @@ import io.crossvenue.core.order.Terms;
  * A child in its venue's own terms.
  *
  * @param price in ten-thousandths of a dollar
+ * @param sizeHundredths in hundredths of a contract, so 500 is 5 contracts
  * @param lastEntryMicros when a {@code deadline} venue must stop taking it, on that venue's clock; else 0
  * @param fence what {@link VenueConnection#fence} said when the child was planned
  * @param expireMicros when the venue must end it, on that venue's clock; 0 for never. It is a multiple of {@link
@@ -21,7 +22,7 @@ public record VenueOrder(
         String symbol,
         Side side,
         int price,
-        long size,
+        long sizeHundredths,
         boolean immediate,
         long lastEntryMicros,
         boolean postOnly,
@@ -34,12 +35,12 @@ public record VenueOrder(
             String symbol,
             Side side,
             int price,
-            long size,
+            long sizeHundredths,
             boolean immediate,
             long lastEntryMicros,
             boolean postOnly,
             String fence) {
-        this(childId, symbol, side, price, size, immediate, lastEntryMicros, postOnly, fence, 0);
+        this(childId, symbol, side, price, sizeHundredths, immediate, lastEntryMicros, postOnly, fence, 0);
     }
 
     public static VenueOrder of(Terms terms, Child child) {

@@ -59,7 +59,7 @@ class AdmissionTest {
         shard.leader.propose(new ShardCommand.Evict(archived));
         shard.leader.submit(
                 new OrderKey("T", "C", "later"),
-                new Terms(Side.BUY, Outcome.YES, 1, 5_000, TimeInForce.IOC, 0),
+                new Terms(Side.BUY, Outcome.YES, 1_00, 5_000, TimeInForce.IOC, 0),
                 new Command.Checked(archived, Holding.NONE));
         shard.commit();
 

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.MassStatus;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -225,7 +226,7 @@ class AfterLogonTest {
     }
 
     private ListedChild open(int child, long filled) {
-        return new ListedChild(id(child), "C.A", Side.BUY, true, false, filled);
+        return new ListedChild(id(child), "C.A", Side.BUY, true, false, Sizes.of(filled));
     }
 
     private record Collecting(List<ListedChild> read, boolean urgent) implements MassStatus.Reader {

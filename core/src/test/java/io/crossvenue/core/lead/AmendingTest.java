@@ -58,13 +58,13 @@ class AmendingTest {
     void aBolderAndLargerOrderMovesAtOnceAndRestsInOnePiece() {
         long order = shard.restOnA();
 
-        shard.amend(order, new Amendment("r1", 300, 5_500));
+        shard.amend(order, new Amendment("r1", 300_00, 5_500));
         assertThat(shard.a.cancels).hasSize(1);
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.a.orders)
-                .extracting(VenueOrder::price, VenueOrder::size)
-                .containsExactly(tuple(5_200, 100L), tuple(5_500, 300L));
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(tuple(5_200, 100_00L), tuple(5_500, 300_00L));
     }
 
     @Test
@@ -73,24 +73,24 @@ class AmendingTest {
         shard.market.feed("A").halt(true);
         shard.b.asks(5_300, 500);
 
-        shard.amend(order, new Amendment("r1", 300, 5_500));
+        shard.amend(order, new Amendment("r1", 300_00, 5_500));
 
         assertThat(shard.b.orders)
-                .extracting(VenueOrder::price, VenueOrder::size)
-                .containsExactly(tuple(5_300, 200L));
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(tuple(5_300, 200_00L));
     }
 
     @Test
     void aSmallerSizeCostsOnlyTheNewestChild() {
         long order = shard.restOnA();
-        shard.amend(order, new Amendment("r1", 300, 0));
+        shard.amend(order, new Amendment("r1", 300_00, 0));
         shard.a.reports(WORKING, 0);
 
-        shard.amend(order, new Amendment("r2", 100, 0));
+        shard.amend(order, new Amendment("r2", 100_00, 0));
         shard.a.reports(CANCELLED, 0);
 
-        assertThat(shard.a.cancels).extracting(VenueOrder::size).containsExactly(200L);
-        assertThat(shard.order(order).terms().size()).isEqualTo(100);
+        assertThat(shard.a.cancels).extracting(VenueOrder::sizeHundredths).containsExactly(200_00L);
+        assertThat(shard.order(order).terms().size()).isEqualTo(100_00);
     }
 
     @Test
@@ -98,7 +98,7 @@ class AmendingTest {
         long first = shard.restOnA();
         long second = shard.restOnA();
         shard.amend(first, new Amendment("r1", 0, 5_100));
-        shard.amend(second, new Amendment("r2", 99, 5_500));
+        shard.amend(second, new Amendment("r2", 99_00, 5_500));
 
         assertThat(shard.leader.propose(new OrderEdit.EnactAmendment(first))).isFalse();
         assertThat(shard.leader.propose(new OrderEdit.EnactAmendment(second))).isFalse();
@@ -161,7 +161,7 @@ class AmendingTest {
 
         for (String id : ids) {
             shard.waitMillis(1);
-            assertThatThrownBy(() -> shard.amend(number, new Amendment(id, 5_000, 0)), id)
+            assertThatThrownBy(() -> shard.amend(number, new Amendment(id, 5_000_00, 0)), id)
                     .hasMessageContaining("amendId");
         }
         assertThat(shard.order(number)).isEqualTo(before);
@@ -185,7 +185,7 @@ class AmendingTest {
 
         tell(old, fill);
         tell(old, fill);
-        assertThat(shard.order(number).netFilled()).isEqualTo(30);
+        assertThat(shard.order(number).netFilled()).isEqualTo(30_00);
         assertThat(shard.order(number).childCount()).isEqualTo(101);
         assertThat(shard.ledger.mayRouteTo("A")).isFalse();
 
@@ -208,7 +208,7 @@ class AmendingTest {
         tell(traded, ScriptedVenue.restated(fill, new Restatement("b", true, 5)));
 
         assertThat(shard.order(number).netFilled()).isZero();
-        assertThat(shard.a.child().size()).isEqualTo(70);
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(70_00);
         assertThat(shard.ledger.mayRouteTo("A")).isTrue();
     }
 

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -102,17 +103,17 @@ class BestSplitTest {
                                     + shard.ledger.orders().finishedCount())
                     .mapToObj(shard::order)
                     .flatMap(order -> order.children().stream()
-                            .map(child -> "%d ms (order %d ms): %s %s %d at %d on %s, %s with %d after %d ms"
+                            .map(child -> "%d ms (order %d ms): %s %s %s at %d on %s, %s with %s after %d ms"
                                     .formatted(
                                             (child.createdAtMicros() - ManualTime.START_MICROS) / 1_000,
                                             (order.createdAtMicros() - ManualTime.START_MICROS) / 1_000,
                                             child.id(),
                                             order.terms().side(),
-                                            child.intent().size(),
+                                            Sizes.text(child.intent().size()),
                                             child.intent().price(),
                                             child.venue(),
                                             child.state(),
-                                            child.filled(),
+                                            Sizes.text(child.filled()),
                                             Math.max(0, child.endedAtMicros() - child.createdAtMicros()) / 1_000)))
                     .sorted()
                     .collect(Collectors.joining("\n"));
@@ -152,8 +153,8 @@ class BestSplitTest {
 
         private Outlay bestSplit(long wanted) {
             Outlay best = new Outlay(0, 0);
-            for (long onA = 0; onA <= wanted; onA += LOT) {
-                for (long onB = 0; onA + onB <= wanted; onB += LOT) {
+            for (long onA = 0; Sizes.of(onA) <= wanted; onA += LOT) {
+                for (long onB = 0; Sizes.of(onA + onB) <= wanted; onB += LOT) {
                     Outlay a = sweep(venues.get(0), onA);
                     Outlay b = sweep(venues.get(1), onB);
                     Outlay both = new Outlay(a.size + b.size, a.costMicros + b.costMicros);
@@ -173,7 +174,7 @@ class BestSplitTest {
                 size += part;
                 cost += part * venue.netMicros(price);
             }
-            return new Outlay(size, cost);
+            return new Outlay(Sizes.of(size), cost);
         }
 
         private static Outlay outlay(List<Order> orders) {
@@ -181,7 +182,7 @@ class BestSplitTest {
                     orders.stream().mapToLong(Order::filled).sum(),
                     orders.stream()
                             .flatMap(order -> order.fills().stream())
-                            .mapToLong(fill -> fill.price() * 100L * fill.size() + fill.feeMicros())
+                            .mapToLong(fill -> Sizes.valueMicros(fill.price(), fill.size()) + fill.feeMicros())
                             .sum());
         }
 

@@ -83,7 +83,7 @@ class BrokenFeedTest {
         shard.market.feed("B").broke();
         shard.submit(terms(Side.BUY, 150, 9_000, TimeInForce.IOC));
         shard.waitMillis(1_000);
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(50L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(50_00L);
         assertThat(shard.b.orders).isEmpty();
 
         shard.market.feed("B").reset(0, Book.State.OPEN);

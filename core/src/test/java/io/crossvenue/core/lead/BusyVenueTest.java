@@ -49,11 +49,11 @@ class BusyVenueTest {
 
         shard.b.asks(4_900, 100);
         shard.waitMillis(10);
-        shard.b.reports(ChildState.FILLED, 100, new Execution("x", 4_900, 100, 0));
+        shard.b.reports(ChildState.FILLED, 100, new Execution("x", 4_900, 100_00, 0));
         shard.b.asks(4_900, 0);
         shard.waitMillis(3_000);
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(100_00L);
     }
 
     @ParameterizedTest
@@ -95,13 +95,13 @@ class BusyVenueTest {
         long first = shard.submit(terms);
         long second = shard.submit(terms);
         assertThat(shard.a.orders).isEmpty();
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(50L, 150L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(50_00L, 150_00L);
 
         shard.waitMillis(2_000);
 
         assertThat(quote.legs())
                 .extracting(Quote.Leg::venue, Quote.Leg::size)
-                .containsExactly(tuple("A", 100L), tuple("B", 50L));
+                .containsExactly(tuple("A", 100_00L), tuple("B", 50_00L));
         assertThat(venuesOf(first)).containsExactly("B", "A");
         assertThat(venuesOf(second)).containsExactly("B");
     }
@@ -118,7 +118,7 @@ class BusyVenueTest {
         assertThat(quote.legs()).extracting(Quote.Leg::venue).containsExactly("B");
         assertThat(List.of(quote.arrival(), shard.order(order).arrival()))
                 .allSatisfy(arrival -> assertThat(arrival.passedOver())
-                        .containsExactly(new PassedOver("A", 5_000, 100, PassedOver.Why.NO_CONTACT)));
+                        .containsExactly(new PassedOver("A", 5_000, 100_00, PassedOver.Why.NO_CONTACT)));
     }
 
     @Test
@@ -200,8 +200,8 @@ class BusyVenueTest {
         stayBusyFor(200);
 
         assertThat(shard.b.orders)
-                .extracting(VenueOrder::size, VenueOrder::immediate)
-                .containsExactly(tuple(50L, false));
+                .extracting(VenueOrder::sizeHundredths, VenueOrder::immediate)
+                .containsExactly(tuple(50_00L, false));
     }
 
     @Test

@@ -164,7 +164,7 @@ class ChildEndTest {
     }
 
     private static Terms goodTillTheEnd() {
-        return new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, END_MICROS);
+        return new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTD, END_MICROS);
     }
 
     private static Terms immediate(int workForMs) {

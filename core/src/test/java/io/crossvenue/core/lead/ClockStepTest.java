@@ -30,7 +30,7 @@ class ClockStepTest {
 
     private long restForTwoSeconds() {
         long expireAt = shard.time.trueMicros() + 2_000_000;
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, expireAt));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTD, expireAt));
         shard.a.reports(ChildState.WORKING, 0);
         return order;
     }

@@ -38,11 +38,11 @@ class ControlsTest {
 
         shard.amend(order, new Amendment("r1", 0, 5_000));
         assertThat(shard.order(order).terms().limit()).isEqualTo(5_200);
-        shard.a.reports(CANCELLED, 30, new Execution("x", 5_200, 30, 0));
+        shard.a.reports(CANCELLED, 30, new Execution("x", 5_200, 30_00, 0));
 
         assertThat(shard.order(order).terms().limit()).isEqualTo(5_000);
-        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
-                .containsExactly(5_000, 70L);
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().sizeHundredths()))
+                .containsExactly(5_000, 70_00L);
         assertThat(shard.ledger.alerts()).isEmpty();
     }
 
@@ -50,10 +50,10 @@ class ControlsTest {
     void fillsThatBeatASmallerSizeStand() {
         long order = shard.restOnA();
 
-        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
         shard.a.reports(CANCELLED, 70, fill("x", 70));
 
-        assertThat(shard.order(order).terms().size()).isEqualTo(70);
+        assertThat(shard.order(order).terms().size()).isEqualTo(70_00);
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
     }
 
@@ -61,11 +61,11 @@ class ControlsTest {
     void aLateRepeatOfAnAmendmentUndoesNothing() {
         long order = shard.restOnA();
 
-        shard.amend(order, new Amendment("r1", 150, 0));
-        shard.amend(order, new Amendment("r2", 200, 0));
-        shard.amend(order, new Amendment("r1", 150, 0));
+        shard.amend(order, new Amendment("r1", 150_00, 0));
+        shard.amend(order, new Amendment("r2", 200_00, 0));
+        shard.amend(order, new Amendment("r1", 150_00, 0));
 
-        assertThat(shard.order(order).terms().size()).isEqualTo(200);
+        assertThat(shard.order(order).terms().size()).isEqualTo(200_00);
         assertThat(shard.a.cancels).isEmpty();
     }
 
@@ -78,7 +78,7 @@ class ControlsTest {
         shard.buy(IOC);
 
         assertThatThrownBy(() -> shard.buy(IOC)).hasMessageContaining("could reach 300");
-        assertThat(shard.submit(new Terms(Side.SELL, Outcome.YES, 350, 9_000, IOC, 0)))
+        assertThat(shard.submit(new Terms(Side.SELL, Outcome.YES, 350_00, 9_000, IOC, 0)))
                 .isEqualTo(3);
     }
 
@@ -87,13 +87,13 @@ class ControlsTest {
         shard.change(new DeskChange.SetLimits("", new Limits(500, 100_000_000, 300, 0, 4, 0)));
         shard.a.asks(5_000, 1_000);
 
-        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 501, 100, IOC, 0)))
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 501_00, 100, IOC, 0)))
                 .hasMessageContaining("size");
-        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 201, 5_000, IOC, 0)))
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 201_00, 5_000, IOC, 0)))
                 .hasMessageContaining("value 100.50");
-        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 10, 5_301, IOC, 0)))
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 10_00, 5_301, IOC, 0)))
                 .hasMessageContaining("market at 0.50");
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 10, 1_000, GTC, 0));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 10_00, 1_000, GTC, 0));
         assertThatThrownBy(() -> shard.buy(IOC)).hasMessageContaining("message rate");
         shard.cancel(order);
 
@@ -139,7 +139,7 @@ class ControlsTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(shard.a.orders).hasSize(1);
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(100_00L);
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Correction;
@@ -63,7 +64,7 @@ class CorrectionsTest {
 
         assertThat(shard.order(order))
                 .extracting(Order::status, Order::filled, Order::netFilled)
-                .containsExactly(Status.FILLED, 100L, 60L);
+                .containsExactly(Status.FILLED, 100_00L, 60_00L);
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.b.orders).isEmpty();
         assertThat(shard.ledger.alerts()).singleElement().asString().contains("bust of e1 on A takes back 40");
@@ -108,8 +109,8 @@ class CorrectionsTest {
             assertThat(other.order(order).netFills())
                     .as("seed %d", seed)
                     .extracting(Fill::execId, Fill::price, Fill::size)
-                    .containsExactly(tuple("e2", 4_900, 60L));
-            assertThat(other.order(order).filled()).isEqualTo(100);
+                    .containsExactly(tuple("e2", 4_900, 60_00L));
+            assertThat(other.order(order).filled()).isEqualTo(100_00);
             assertThat(other.ledger.quarantine("A")).isEmpty();
         }
     }
@@ -122,7 +123,7 @@ class CorrectionsTest {
         Map.Entry<String, Long> poll = shard.a.polls.get(0);
         long now = shard.a.now();
         VenueReport.Found listed = new VenueReport.Found(
-                shard.a.child().childId(), now, 0, now, PENDING, 40, List.of(BUST), VenueReport.Trouble.NONE, "");
+                shard.a.child().childId(), now, 0, now, PENDING, 40_00, List.of(BUST), VenueReport.Trouble.NONE, "");
 
         shard.leader.gateway("A").received(new CorrectionPage(poll.getKey(), now, List.of(listed), 1));
         shard.commit();
@@ -168,8 +169,8 @@ class CorrectionsTest {
 
         assertThat(shard.order(order).corrections())
                 .extracting(Correction::kind, Correction::sizeChange)
-                .containsExactly(tuple(Correction.Kind.LATE_FILL, 10L), tuple(Correction.Kind.LATE_FILL, 20L));
-        assertThat(shard.order(order).filled()).isEqualTo(40);
+                .containsExactly(tuple(Correction.Kind.LATE_FILL, 10_00L), tuple(Correction.Kind.LATE_FILL, 20_00L));
+        assertThat(shard.order(order).filled()).isEqualTo(40_00);
         assertThat(shard.ledger.quarantine("A")).contains("after it had ended");
         assertThat(shard.ledger.alerts()).hasSize(3);
     }
@@ -180,9 +181,9 @@ class CorrectionsTest {
         long order = shard.restOnA();
         shard.a.reports(WORKING, 40, FORTY);
         shard.a.reports(WORKING, 40, BUST);
-        shard.submit(new Terms(Side.BUY, Outcome.YES, 40, 3_000, TimeInForce.GTC, 0));
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 40_00, 3_000, TimeInForce.GTC, 0));
 
-        assertThatThrownBy(() -> shard.amend(order, new Amendment("more", 101, 0)))
+        assertThatThrownBy(() -> shard.amend(order, new Amendment("more", 101_00, 0)))
                 .hasMessageContaining("could reach 101");
         shard.amend(order, new Amendment("lower", 0, 5_100));
     }
@@ -224,7 +225,7 @@ class CorrectionsTest {
     void anOrderWithNoMemoryForMoreFillsIsStoppedAndKeepsThoseThatFollow() {
         shard.shortOfMemory = true;
         shard.b.drop();
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_000, 5_200, TimeInForce.GTC, 0));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_000_00, 5_200, TimeInForce.GTC, 0));
         int fills = 6 * Order.FILLS_ASSURED;
 
         IntStream.range(1, Order.FILLS_ASSURED).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
@@ -236,7 +237,7 @@ class CorrectionsTest {
 
         assertThat(shard.order(order))
                 .extracting(Order::status, Order::stop, Order::filled)
-                .containsExactly(Status.CANCELLED, Stop.FILL_CAP, (long) fills);
+                .containsExactly(Status.CANCELLED, Stop.FILL_CAP, Sizes.of((long) fills));
 
         shard.archive();
         List<Fill> kept = shard.order(order).fills();
@@ -249,7 +250,7 @@ class CorrectionsTest {
                 .matches(part -> part.fills().size() < fills);
         shard.a.answers(CANCELLED, fills, bust);
 
-        assertThat(shard.order(order).netFilled()).isEqualTo(fills - 1);
+        assertThat(shard.order(order).netFilled()).isEqualTo(Sizes.of(fills - 1));
         assertThat(shard.order(order).fills().equals(kept)).isTrue();
         assertThat(shard.ledger.followUps().staged()).isEmpty();
     }
@@ -257,7 +258,7 @@ class CorrectionsTest {
     @Test
     void aLargeFinalOrderTakesAPageOfCorrectionsInOneVersion() {
         shard.b.drop();
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 2_000, 5_200, TimeInForce.GTC, 0));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 2_000_00, 5_200, TimeInForce.GTC, 0));
         IntStream.rangeClosed(1, 2_000).forEach(n -> shard.a.reports(WORKING, n, fill("e" + n, 1)));
         long version = shard.order(order).version();
         List<VenueReport.Found> busts = IntStream.rangeClosed(1, 32)
@@ -268,7 +269,7 @@ class CorrectionsTest {
                         0,
                         shard.a.now(),
                         ChildState.PENDING,
-                        2_000,
+                        2_000_00,
                         List.of(bust),
                         VenueReport.Trouble.NONE,
                         ""))
@@ -283,7 +284,7 @@ class CorrectionsTest {
 
         assertThat(shard.order(order))
                 .extracting(Order::netFilled, Order::version)
-                .containsExactly(1_968L, version + 1);
+                .containsExactly(1_968_00L, version + 1);
     }
 
     private long filledForty() {
@@ -294,6 +295,6 @@ class CorrectionsTest {
     }
 
     private Execution charged(String execId, long feeMicros) {
-        return new Execution(execId, 5_000, 10, feeMicros, shard.a.now(), LiquidityFlag.MAKER, null);
+        return new Execution(execId, 5_000, 10_00, feeMicros, shard.a.now(), LiquidityFlag.MAKER, null);
     }
 }

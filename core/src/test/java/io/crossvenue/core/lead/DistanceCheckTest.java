@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Listing;
@@ -57,7 +58,7 @@ class DistanceCheckTest {
         boolean buysYes = outcome.side(side, Outcome.YES) == Side.BUY;
         IntUnaryOperator yes = cost -> buysYes ? cost : Dollars.ONE - cost;
         IntFunction<Terms> reaching = cost ->
-                new Terms(side, outcome, 10, Outcome.YES.price(yes.applyAsInt(cost), outcome), TimeInForce.GTC, 0);
+                new Terms(side, outcome, 10_00, Outcome.YES.price(yes.applyAsInt(cost), outcome), TimeInForce.GTC, 0);
         shard.a.shows(buysYes, yes.applyAsInt(3_800), 100);
         if (trouble != Trouble.EMPTIED_AND_ONLY_EVER_ONE_SIDED) {
             shard.a.shows(!buysYes, yes.applyAsInt(4_000), 100);
@@ -158,9 +159,9 @@ class DistanceCheckTest {
         long order = shard.submit(buy(100, 4_700));
         shard.a.asks(2_000, 100);
 
-        assertThatThrownBy(() -> shard.amend(order, new Amendment("more", 10_000, 0)))
+        assertThatThrownBy(() -> shard.amend(order, new Amendment("more", 10_000_00, 0)))
                 .hasMessageContaining("further than 0.05");
-        shard.amend(order, new Amendment("less", 50, 4_700));
+        shard.amend(order, new Amendment("less", 50_00, 4_700));
         assertThat(shard.order(order).amendmentCount()).isEqualTo(1);
     }
 
@@ -177,6 +178,6 @@ class DistanceCheckTest {
     }
 
     private static Terms buy(long size, int limit) {
-        return new Terms(Side.BUY, Outcome.YES, size, limit, TimeInForce.GTC, 0);
+        return new Terms(Side.BUY, Outcome.YES, Sizes.of(size), limit, TimeInForce.GTC, 0);
     }
 }

@@ -54,7 +54,7 @@ class EarlyWithdrawalsTest {
         assertThat(others).allMatch(number -> shard.order(number).free() == 0);
 
         shard.newLeader();
-        shard.amend(withdrawn.get(0), new Amendment("larger", 200, 0));
+        shard.amend(withdrawn.get(0), new Amendment("larger", 200_00, 0));
         runUntil(expiry - SECOND / 50);
         assertThat(withdrawn()).isEqualTo(withdrawn);
         assertThat(withdrawn.stream().map(shard::order)).allSatisfy(order -> {
@@ -127,7 +127,7 @@ class EarlyWithdrawalsTest {
                         0,
                         shard.a.now(),
                         takersEnd ? ChildState.FILLED : ChildState.WORKING,
-                        takersEnd ? 100 : 0,
+                        takersEnd ? 100_00 : 0,
                         takersEnd ? List.of(ScriptedVenue.fill("x" + answered, 100)) : List.of(),
                         VenueReport.Trouble.NONE,
                         ""));
@@ -157,7 +157,7 @@ class EarlyWithdrawalsTest {
         List<Long> orders = crowdOnATightVenue();
         orders.forEach(number -> shard.leader.propose(new OrderEdit.MarkHeld(number, Hold.EXPIRING)));
         runUntil(expiry - 15 * SECOND);
-        assertThat(orders).allMatch(number -> shard.order(number).free() == 100);
+        assertThat(orders).allMatch(number -> shard.order(number).free() == 100_00);
 
         shard.entriesWanted = 0;
         runUntil(expiry - SECOND);
@@ -238,7 +238,8 @@ class EarlyWithdrawalsTest {
     private List<Long> rest(int count, int limit, long expireAtMicros) {
         List<Long> numbers = new ArrayList<>();
         for (int i = 0; i < count; i++) {
-            long number = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, limit, TimeInForce.GTD, expireAtMicros));
+            long number =
+                    shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, limit, TimeInForce.GTD, expireAtMicros));
             report(shard.order(number).children().get(0), ChildState.WORKING);
             numbers.add(number);
             shard.waitMillis(2);

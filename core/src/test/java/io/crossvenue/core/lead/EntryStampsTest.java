@@ -44,7 +44,8 @@ class EntryStampsTest {
 
     @Test
     void anOrderThatExpiredDuringTheStallIsRefused() {
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, shard.time.wallMicros() + 100_000);
+        Terms terms =
+                new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTD, shard.time.wallMicros() + 100_000);
         stall(200);
 
         assertThatThrownBy(() -> shard.submit(terms)).hasMessageContaining("expireAt is in the past");

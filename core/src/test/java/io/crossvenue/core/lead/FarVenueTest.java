@@ -130,7 +130,7 @@ class FarVenueTest {
                         queryId,
                         shard.a.now(),
                         ChildState.FILLED,
-                        100,
+                        100_00,
                         List.of(),
                         VenueReport.Trouble.NONE,
                         "")));
@@ -195,7 +195,7 @@ class FarVenueTest {
     }
 
     private Terms expiringIn(int millis) {
-        return new Terms(BUY, Outcome.YES, 100, 5_200, GTD, shard.time.wallMicros() + millis * 1_000L);
+        return new Terms(BUY, Outcome.YES, 100_00, 5_200, GTD, shard.time.wallMicros() + millis * 1_000L);
     }
 
     private List<String> venuesOf(long order) {

@@ -69,7 +69,11 @@ class FinalityChangeTest {
         shard.b.drop();
         long order = shard.buy(TimeInForce.GTC);
         Intent old = new Intent(
-                new Listing("A", "C.A", Outcome.YES), 5_000, 100, true, then == Finality.DEADLINE ? shard.a.now() : 0);
+                new Listing("A", "C.A", Outcome.YES),
+                5_000,
+                100_00,
+                true,
+                then == Finality.DEADLINE ? shard.a.now() : 0);
         shard.ledger.apply(new Command.Route(order, old), shard.time.wallMicros());
         shard.standby.follow(shard.order(order));
         shard.newLeader();

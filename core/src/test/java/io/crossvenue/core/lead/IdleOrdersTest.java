@@ -60,7 +60,7 @@ class IdleOrdersTest {
         shard.waitMillis(5);
         assertThat(shard.a.cancels).isEmpty();
 
-        shard.b.reports(FILLED, 100, new Execution("x", 5_200, 100, 0));
+        shard.b.reports(FILLED, 100, new Execution("x", 5_200, 100_00, 0));
         shard.b.feedCatchesUp();
         shard.waitMillis(260);
 
@@ -112,7 +112,7 @@ class IdleOrdersTest {
         tell(shard.a, resting, CANCELLED, "");
         shard.waitMillis(20);
 
-        shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000, 0));
+        shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000_00, 0));
 
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_400, 5_500, 5_400);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.ledger.CommandBatch;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -83,7 +84,7 @@ class JoinedReportsTest {
             ChildState state =
                     filled >= 100 ? ChildState.FILLED : left == 1 ? ChildState.CANCELLED : ChildState.WORKING;
             Execution fill = new Execution(
-                    "x" + (odd(random) ? left + 1 : left), odd(random) ? 5_300 : 5_000, Math.max(1, size), 0);
+                    "x" + (odd(random) ? left + 1 : left), odd(random) ? 5_300 : 5_000, Sizes.of(Math.max(1, size)), 0);
             story.add(report(
                     shard,
                     odd(random) ? STATES.get(random.nextInt(STATES.size())) : state,
@@ -107,6 +108,14 @@ class JoinedReportsTest {
     private static VenueReport report(TestShard shard, ChildState state, long filled, Execution... fills) {
         long now = shard.a.now();
         return new VenueReport.Found(
-                shard.a.child().childId(), now, 0, now, state, filled, List.of(fills), VenueReport.Trouble.NONE, "");
+                shard.a.child().childId(),
+                now,
+                0,
+                now,
+                state,
+                Sizes.of(filled),
+                List.of(fills),
+                VenueReport.Trouble.NONE,
+                "");
     }
 }

@@ -118,8 +118,8 @@ class KeepingPlaceTest {
                 0,
                 shard.a.now(),
                 FILLED,
-                50,
-                List.of(new Execution("x", 4_500, 50, 0)),
+                50_00,
+                List.of(new Execution("x", 4_500, 50_00, 0)),
                 VenueReport.Trouble.NONE,
                 ""));
         answerAllBut(taker, 3_000);
@@ -152,8 +152,8 @@ class KeepingPlaceTest {
         shard.a.asks(5_500, 10_000);
         shard.b.asks(5_600, 10_000);
         long colleague = shard.submit(on("A", terms(SELL, 10, 5_400, GTC)));
-        shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7, 0));
-        shard.market.feed("A").publish(0, new ListingTerms(100, 5, null));
+        shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7_00, 0));
+        shard.market.feed("A").publish(0, new ListingTerms(100, 5_00, null));
 
         shard.submit(terms(BUY, 300, 7_500, IOC));
         assertThat(shard.a.cancels).isEmpty();
@@ -161,21 +161,21 @@ class KeepingPlaceTest {
         assertThat(shard.a.cancels).hasSize(1);
 
         shard.a.reports(CANCELLED, 7);
-        shard.a.reports(ChildState.FILLED, 301, new Execution("y", 5_500, 301, 0));
+        shard.a.reports(ChildState.FILLED, 301, new Execution("y", 5_500, 301_00, 0));
         shard.waitMillis(1_000);
         assertThat(shard.order(colleague).hold()).isEqualTo(Hold.BELOW_MIN_SIZE);
         shard.a.shows(true, 5_400, 100);
         shard.a.feedCatchesUp();
         shard.waitMillis(300);
-        assertThat(List.<Object>of(shard.a.child().side(), shard.a.child().size()))
-                .containsExactly(SELL, 3L);
+        assertThat(List.<Object>of(shard.a.child().side(), shard.a.child().sizeHundredths()))
+                .containsExactly(SELL, 3_00L);
     }
 
     @Test
     void aChildIsNotPulledForALittleIfTheRestCouldNotRestAgain() {
         shard.restOnA();
-        shard.market.feed("A").publish(0, new ListingTerms(100, 100, null));
-        shard.market.feed("B").publish(0, new ListingTerms(100, 100, null));
+        shard.market.feed("A").publish(0, new ListingTerms(100, 100_00, null));
+        shard.market.feed("B").publish(0, new ListingTerms(100, 100_00, null));
 
         shard.b.asks(5_000, 10);
         shard.waitMillis(500);

@@ -166,7 +166,7 @@ class LateChildrenTest {
                     0,
                     now,
                     ChildState.FILLED,
-                    100,
+                    100_00,
                     List.of(fill("x" + filled, 100)),
                     Trouble.NONE,
                     ""));

@@ -46,7 +46,7 @@ class LateSteppingAsideTest {
         shard.submit(working(1_000, workForMillis));
         confirmCancelsFor(workForMillis);
 
-        assertThat(takersOn(shard.b)).containsExactly(1_000L);
+        assertThat(takersOn(shard.b)).containsExactly(1_000_00L);
     }
 
     @ParameterizedTest
@@ -56,7 +56,7 @@ class LateSteppingAsideTest {
         shard.submit(
                 immediate
                         ? working(1_000, 6_000)
-                        : on("B", new Terms(Side.BUY, Outcome.YES, 1_000, 6_000, TimeInForce.GTD, expiry)));
+                        : on("B", new Terms(Side.BUY, Outcome.YES, 1_000_00, 6_000, TimeInForce.GTD, expiry)));
         if (!immediate) {
             shard.b.reports(ChildState.WORKING, 0);
         }
@@ -65,7 +65,7 @@ class LateSteppingAsideTest {
         shard.b.asks(5_200, 1_000);
         confirmCancelsFor(400);
 
-        assertThat(takersOn(shard.b)).containsExactly(1_000L);
+        assertThat(takersOn(shard.b)).containsExactly(1_000_00L);
     }
 
     @Test
@@ -78,7 +78,7 @@ class LateSteppingAsideTest {
         shard.waitMillis(220);
 
         assertThat(shard.b.cancels).contains(colleague);
-        assertThat(takersOn(shard.a)).containsExactly(1_000L);
+        assertThat(takersOn(shard.a)).containsExactly(1_000_00L);
     }
 
     @Test
@@ -87,11 +87,11 @@ class LateSteppingAsideTest {
         shard.a.asks(5_900, 1_000);
 
         shard.submit(
-                new Terms(Side.BUY, Outcome.YES, 1_000, 6_000, TimeInForce.GTD, shard.time.wallMicros() + 600_000));
+                new Terms(Side.BUY, Outcome.YES, 1_000_00, 6_000, TimeInForce.GTD, shard.time.wallMicros() + 600_000));
         shard.waitMillis(320);
 
         assertThat(shard.b.cancels).contains(colleague);
-        assertThat(takersOn(shard.a)).containsExactly(1_000L);
+        assertThat(takersOn(shard.a)).containsExactly(1_000_00L);
     }
 
     @ParameterizedTest
@@ -111,7 +111,7 @@ class LateSteppingAsideTest {
         confirmCancelsFor(100);
 
         assertThat(takersOn(shard.a)).isEmpty();
-        assertThat(takersOn(shard.b)).containsExactly(1_000L);
+        assertThat(takersOn(shard.b)).containsExactly(1_000_00L);
     }
 
     @Test
@@ -158,7 +158,7 @@ class LateSteppingAsideTest {
     private static List<Long> takersOn(ScriptedVenue venue) {
         return venue.orders.stream()
                 .filter(VenueOrder::immediate)
-                .map(VenueOrder::size)
+                .map(VenueOrder::sizeHundredths)
                 .toList();
     }
 }

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.lead.routing.ChildPlanner;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -33,16 +34,19 @@ class LeastSizeTest {
             List<Offer> offers =
                     shard.market.books("C").stream().map(this::anyOffer).toList();
             int wanted = 1 + random.nextInt(20);
-            Terms terms = new Terms(Side.BUY, Outcome.YES, wanted, 9_000, TimeInForce.IOC, 0);
+            Terms terms = new Terms(Side.BUY, Outcome.YES, Sizes.of(wanted), 9_000, TimeInForce.IOC, 0);
             long best = 0;
             for (int onA : allowedSizes(offers.get(0))) {
                 for (int onB : allowedSizes(offers.get(1))) {
                     best = Math.max(
-                            best, onA + onB > wanted ? 0 : worth(offers.get(0), onA) + worth(offers.get(1), onB));
+                            best,
+                            onA + onB > wanted
+                                    ? 0
+                                    : worth(offers.get(0), Sizes.of(onA)) + worth(offers.get(1), Sizes.of(onB)));
                 }
             }
 
-            List<Offer> legs = new ChildPlanner(Tactics.STANDARD).split(offers, terms, wanted);
+            List<Offer> legs = new ChildPlanner(Tactics.STANDARD).split(offers, terms, Sizes.of(wanted));
 
             assertThat(legs).allMatch(leg -> leg.size() >= leg.rules().minTakingSize());
             assertThat(legs.stream().mapToLong(leg -> worth(leg, leg.size())).sum())
@@ -52,24 +56,26 @@ class LeastSizeTest {
     }
 
     private Offer anyOffer(Book book) {
-        ListingRules rules = book.rulesUnder(shard.ledger.desk(), 0).withSizesAtLeast(0, 1 + random.nextInt(8));
+        ListingRules rules =
+                book.rulesUnder(shard.ledger.desk(), 0).withSizesAtLeast(0, Sizes.of(1 + random.nextInt(8)));
         List<Level> levels = new ArrayList<>();
         for (int price = 4_000; price < 5_000; price += 100 * (1 + random.nextInt(6))) {
-            levels.add(Offer.level(book, rules, Outcome.YES, Side.BUY, price, 1 + random.nextInt(6)));
+            levels.add(Offer.level(book, rules, Outcome.YES, Side.BUY, price, Sizes.of(1 + random.nextInt(6))));
         }
         return new Offer(book, rules, levels);
     }
 
     private static int[] allowedSizes(Offer offer) {
-        return IntStream.rangeClosed(0, (int) offer.size())
-                .filter(size -> size == 0 || size >= offer.rules().minTakingSize())
+        return IntStream.rangeClosed(0, (int) Sizes.whole(offer.size()))
+                .filter(size -> size == 0 || Sizes.of(size) >= offer.rules().minTakingSize())
                 .toArray();
     }
 
     private static long worth(Offer offer, long size) {
         return offer.levels().stream()
-                .flatMapToLong(level -> LongStream.range(0, level.size()).map(each -> WORTH - level.price()))
-                .limit(size)
+                .flatMapToLong(
+                        level -> LongStream.range(0, Sizes.whole(level.size())).map(each -> WORTH - level.price()))
+                .limit(Sizes.whole(size))
                 .sum();
     }
 }

@@ -61,7 +61,7 @@ class ListingTermsTest {
 
     @Test
     void aRemainderUnderTheLeastSizeRestsElsewhereOrIsHeld() {
-        publishOnA(new ListingTerms(100, 5, null));
+        publishOnA(new ListingTerms(100, 5_00, null));
 
         shard.submit(terms(BUY, 3, 5_000, GTC));
         long onlyOnA = shard.submit(on("A", terms(BUY, 3, 5_000, GTC)));

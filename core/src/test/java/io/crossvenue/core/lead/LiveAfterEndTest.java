@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
@@ -33,7 +34,7 @@ class LiveAfterEndTest {
 
         shard.a.reports(CANCELLED, 40);
         shard.waitMillis(1_000);
-        assertThat(shard.order(order).reserved()).isEqualTo(total);
+        assertThat(shard.order(order).reserved()).isEqualTo(Sizes.of(total));
         assertThat(shard.order(order).childCount()).isEqualTo(1);
     }
 
@@ -80,7 +81,7 @@ class LiveAfterEndTest {
         assertThat(unanswered.get(0).orElseThrow()).hasMessageContaining("last reported");
         assertThat(cancelled).containsExactly(Optional.empty());
         assertThat(shard.order(order).isFinal()).isTrue();
-        assertThat(shard.order(order).filled()).isEqualTo(40);
+        assertThat(shard.order(order).filled()).isEqualTo(40_00);
     }
 
     @Test
@@ -105,7 +106,7 @@ class LiveAfterEndTest {
 
         assertThat(shard.ledger.quarantine("A")).isEmpty();
         assertThat(shard.a.cancels).isEmpty();
-        assertThat(shard.order(order).filled()).isEqualTo(100);
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
     }
 
     private void foundLive() {

@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Hold;
@@ -49,7 +50,7 @@ class LongLifeTest {
             shard.submit(terms(SELL, 10, 4_000, IOC));
             assertThat(shard.a.cancels).hasSize(sell + 1);
             shard.a.reports(CANCELLED, 0);
-            shard.a.reports(FILLED, 10, new Execution("x" + sell, 4_500, 10, 0));
+            shard.a.reports(FILLED, 10, new Execution("x" + sell, 4_500, 10_00, 0));
         }
 
         assertThat(shard.order(bid).children()).hasSizeLessThan(300);
@@ -89,7 +90,7 @@ class LongLifeTest {
             shard.waitMillis(100);
             answerOnA();
         }
-        shard.b.reports(FILLED, 100, new Execution("x", 4_000, 100, 0));
+        shard.b.reports(FILLED, 100, new Execution("x", 4_000, 100_00, 0));
 
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
     }
@@ -118,7 +119,7 @@ class LongLifeTest {
             shard.a.reports(REJECTED, 0);
         }
 
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(100L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(100_00L);
     }
 
     @Test
@@ -132,7 +133,7 @@ class LongLifeTest {
             shard.a.reports(WORKING, filled + 1_000, fills);
         }
 
-        assertThat(shard.order(bid).filled()).isEqualTo(11_000);
+        assertThat(shard.order(bid).filled()).isEqualTo(11_000_00);
         assertThat(shard.order(bid).stop()).isNull();
     }
 
@@ -154,7 +155,7 @@ class LongLifeTest {
 
         long bytes = Work.bytes(() -> shard.a.reports(WORKING, fills, busts));
 
-        assertThat(shard.order(bid).netFilled()).isEqualTo(fills - 100);
+        assertThat(shard.order(bid).netFilled()).isEqualTo(Sizes.of(fills - 100));
         return bytes;
     }
 
@@ -173,7 +174,7 @@ class LongLifeTest {
             shard.a.feedCatchesUp();
         }
         shard.a.reports(WORKING, 0);
-        shard.amend(bid, new Amendment("larger", 30_000, 0));
+        shard.amend(bid, new Amendment("larger", 30_000_00, 0));
 
         Order order = shard.order(bid);
         assertThat(order.status()).isEqualTo(Status.WORKING);

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.venue.VenueOrder;
@@ -93,7 +94,7 @@ final class ModelVenue {
     /** Another firm takes all but so much of the desk's newest resting child. */
     void fillNewestUpTo(long left) {
         Entered child = entered.get(venue.child().childId());
-        fill(child, child.child.price(), child.child.size() - left);
+        fill(child, child.child.price(), child.child.sizeHundredths() - Sizes.of(left));
         report(child.child.childId(), 0);
     }
 
@@ -104,20 +105,21 @@ final class ModelVenue {
                     .anyMatch(other -> other.state == ChildState.WORKING && other.child.price() <= child.price())) {
                 throw new AssertionError(child + " reaches a child of the desk's");
             }
-            while (order.filled < child.size() && !asks.isEmpty() && asks.firstKey() <= child.price()) {
-                long size =
-                        Math.min(child.size() - order.filled, asks.firstEntry().getValue());
-                fill(order, asks.firstKey(), size);
+            while (order.filled < child.sizeHundredths() && !asks.isEmpty() && asks.firstKey() <= child.price()) {
+                long size = Math.min(
+                        Sizes.whole(child.sizeHundredths() - order.filled),
+                        asks.firstEntry().getValue());
+                fill(order, asks.firstKey(), Sizes.of(size));
                 asks.compute(asks.firstKey(), (price, shown) -> shown == size ? null : shown - size);
             }
-            order.state = order.filled == child.size() ? ChildState.FILLED : ChildState.CANCELLED;
+            order.state = order.filled == child.sizeHundredths() ? ChildState.FILLED : ChildState.CANCELLED;
         }
         entered.put(child.childId(), order);
         report(child.childId(), 0);
     }
 
     private void fill(Entered order, int price, long size) {
-        long fee = order.child.immediate() ? feeEachMicros * size : 0;
+        long fee = order.child.immediate() ? Sizes.totalMicros(feeEachMicros, size) : 0;
         order.fills.add(new Execution(order.child.childId() + "/" + order.fills.size(), price, size, fee));
         order.filled += size;
     }
@@ -154,7 +156,8 @@ final class ModelVenue {
         Map<Integer, Long> levels = new HashMap<>(asks);
         entered.values().stream()
                 .filter(order -> order.state == ChildState.WORKING)
-                .forEach(order -> levels.merge(order.child.price(), order.child.size() - order.filled, Long::sum));
+                .forEach(order -> levels.merge(
+                        order.child.price(), Sizes.whole(order.child.sizeHundredths() - order.filled), Long::sum));
         if (ticks++ % 100 == 0 || !levels.equals(published)) {
             Map<Integer, Long> changes = new TreeMap<>(levels);
             published.keySet().forEach(price -> changes.putIfAbsent(price, 0L));

@@ -29,7 +29,7 @@ class OddVenueTest {
                 1,
                 0,
                 FILLED,
-                100,
+                100_00,
                 List.of(fill("e1", 100)),
                 Trouble.NONE,
                 ""));
@@ -62,14 +62,14 @@ class OddVenueTest {
     void sizeClaimedForAMoveIsFreeAgainOnceTheChildHasFilledWhereItWas() {
         long order = shard.restOnA();
         String first = shard.a.child().childId();
-        shard.amend(order, new Amendment("more", 200, 0));
+        shard.amend(order, new Amendment("more", 200_00, 0));
         shard.a.reports(WORKING, 0);
         shard.b.asks(5_000, 100);
         shard.waitMillis(5);
         assertThat(shard.a.cancels).hasSize(1);
 
         shard.a.says(new VenueReport.Found(
-                first, shard.a.now(), 0, shard.a.now(), FILLED, 100, List.of(fill("e1", 100)), Trouble.NONE, ""));
+                first, shard.a.now(), 0, shard.a.now(), FILLED, 100_00, List.of(fill("e1", 100)), Trouble.NONE, ""));
         shard.waitMillis(500);
 
         assertThat(shard.a.cancels).contains(shard.a.child());

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Outcome;
@@ -152,7 +153,7 @@ class OneChildsTroubleTest {
         long order = shard.restOnA();
         shard.a.reports(ChildState.WORKING, 0, ScriptedVenue.fill("second", 30));
         List<Long> asked = new ArrayList<>();
-        shard.a.onQuery = (queryId, afterSize) -> asked.add(afterSize);
+        shard.a.onQuery = (queryId, afterSize) -> asked.add(Sizes.whole(afterSize));
 
         shard.cancel(order);
         shard.waitMillis(1_000);
@@ -191,7 +192,7 @@ class OneChildsTroubleTest {
                     shard.a.queries.get(i),
                     shard.a.now(),
                     ChildState.WORKING,
-                    fillsOfEach,
+                    Sizes.of(fillsOfEach),
                     fills,
                     VenueReport.Trouble.NONE,
                     ""));
@@ -209,12 +210,13 @@ class OneChildsTroubleTest {
         long order = shard.submit(TestOrders.terms(Side.BUY, 1_500, 5_200, TimeInForce.GTC));
         String child = shard.a.child().childId();
         shard.a.onQuery = (queryId, afterSize) -> shard.time.after(roundTripMs * 1_000_000L, () -> {
-            List<Execution> page = LongStream.range(afterSize, Math.min(1_500, afterSize + 1_024))
+            List<Execution> page = LongStream.range(
+                            Sizes.whole(afterSize), Math.min(1_500, Sizes.whole(afterSize) + 1_024))
                     .mapToObj(n -> ScriptedVenue.fill("x" + n, 1))
                     .toList();
             long now = shard.a.now();
             shard.a.says(new VenueReport.Found(
-                    child, now, queryId, now, ChildState.FILLED, 1_500, page, VenueReport.Trouble.NONE, ""));
+                    child, now, queryId, now, ChildState.FILLED, 1_500_00, page, VenueReport.Trouble.NONE, ""));
         });
 
         shard.waitMillis(15_000);

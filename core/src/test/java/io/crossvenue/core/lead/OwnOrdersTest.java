@@ -21,6 +21,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Level;
@@ -70,17 +71,17 @@ class OwnOrdersTest {
         assertThat(shard.a.cancels).containsExactly(resting);
         assertThat(shard.a.orders).containsExactly(resting);
 
-        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10, 0));
+        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10_00, 0));
         tell(shard.a, resting, CANCELLED, "");
         shard.waitMillis(20);
-        shard.a.reports(FILLED, 4_990, new Execution("a", 5_500, 4_990, 0));
+        shard.a.reports(FILLED, 4_990, new Execution("a", 5_500, 4_990_00, 0));
         shard.waitMillis(5);
 
         assertThat(shard.order(buy).averageNetMicros()).isEqualTo(550_000);
-        assertThat(shard.order(buy).filled()).isEqualTo(5_000);
+        assertThat(shard.order(buy).filled()).isEqualTo(5_000_00);
         assertThat(shard.a.orders)
-                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::size)
-                .containsExactly(tuple(SELL, 5_400, 1L), tuple(BUY, 5_500, 4_990L), tuple(SELL, 5_400, 1L));
+                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(tuple(SELL, 5_400, 1_00L), tuple(BUY, 5_500, 4_990_00L), tuple(SELL, 5_400, 1_00L));
         assertThat(shard.order(colleague).childrenMax()).isEqualTo(childrenMax + 1);
         assertThat(quote.legs()).extracting(Quote.Leg::price).containsOnly(5_500);
         assertThat(shard.order(buy).notes())
@@ -134,7 +135,7 @@ class OwnOrdersTest {
     void aLostChildHidesNoSizeThatAnotherFirmShowsAtItsPrice(boolean amended) {
         long lost = loseASellOf(1_000, Guarantees.ALL, 0);
         if (amended) {
-            shard.amend(lost, new Amendment("bolder", 1_000, 5_300));
+            shard.amend(lost, new Amendment("bolder", 1_000_00, 5_300));
         }
 
         assertThat(pricesTakenBeside(1_000, 5_000)).containsExactly(5_400);
@@ -165,7 +166,7 @@ class OwnOrdersTest {
         shard.a.reports(WORKING, 0);
 
         assertThat(pricesTakenBeside(1_000, 0)).containsExactly(6_200);
-        assertThat(shard.leader.liquidity.own(shard.market.books("C").get(0)).othersSize(SELL, 5_400, 1_000))
+        assertThat(shard.leader.liquidity.own(shard.market.books("C").get(0)).othersSize(SELL, 5_400, 1_000_00))
                 .isZero();
     }
 
@@ -216,7 +217,7 @@ class OwnOrdersTest {
                         .quote("C", terms(BUY, 3L * levels, 9_900, IOC))
                         .legs())
                 .extracting(Quote.Leg::size)
-                .containsExactly(3L * levels));
+                .containsExactly(Sizes.of(3L * levels)));
     }
 
     @Test
@@ -233,8 +234,8 @@ class OwnOrdersTest {
         List.copyOf(shard.a.cancels).forEach(child -> tell(shard.a, child, CANCELLED, ""));
 
         assertThat(shard.a.cancels).hasSize(200);
-        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
-                .containsExactly(5_500, 5_000L);
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().sizeHundredths()))
+                .containsExactly(5_500, 5_000_00L);
         assertThat(shard.order(buy).arrival().bestOfEachVenue())
                 .extracting(Level::price)
                 .containsExactly(5_500);
@@ -279,7 +280,7 @@ class OwnOrdersTest {
         VenueOrder taker = shard.a.child();
         tell(shard.a, resting, CANCELLED, "self-trade");
         assertThat(shard.a.orders).containsExactly(resting, taker);
-        shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000, 0));
+        shard.a.reports(FILLED, 5_000, new Execution("a", 5_500, 5_000_00, 0));
         shard.waitMillis(5);
 
         assertThat(shard.a.cancels).isEmpty();
@@ -293,12 +294,12 @@ class OwnOrdersTest {
         colleagueInFront();
 
         shard.submit(terms(BUY, 100, 7_500, IOC));
-        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10, 0));
+        shard.b.reports(FILLED, 10, new Execution("b", 5_500, 10_00, 0));
         shard.waitMillis(2_200);
 
         assertThat(shard.a.orders).hasSize(1);
-        assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().size()))
-                .containsExactly(6_200, 90L);
+        assertThat(List.<Object>of(shard.b.child().price(), shard.b.child().sizeHundredths()))
+                .containsExactly(6_200, 90_00L);
     }
 
     @Test
@@ -326,8 +327,8 @@ class OwnOrdersTest {
 
         tell(shard.a, resting, CANCELLED, "");
 
-        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().size()))
-                .containsExactly(5_500, 10L);
+        assertThat(List.<Object>of(shard.a.child().price(), shard.a.child().sizeHundredths()))
+                .containsExactly(5_500, 10_00L);
     }
 
     @Test
@@ -350,8 +351,8 @@ class OwnOrdersTest {
         shard.a.asks(5_500, 1_000);
         shard.b.asks(5_600, 1_000);
         shard.submit(on("A", terms(SELL, 10, 5_400, GTC)));
-        shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7, 0));
-        shard.market.feed("A").publish(0, new ListingTerms(100, 5, null));
+        shard.a.reports(WORKING, 7, new Execution("x", 5_400, 7_00, 0));
+        shard.market.feed("A").publish(0, new ListingTerms(100, 5_00, null));
 
         shard.submit(terms(BUY, 100, 7_500, IOC));
 
@@ -371,7 +372,7 @@ class OwnOrdersTest {
         assertThat(shard.a.cancels).isEmpty();
         assertThat(shard.b.child().price()).isEqualTo(5_600);
         assertThat(shard.order(buy).arrival().passedOver())
-                .containsExactly(new PassedOver("A", 5_500, 10_000, PassedOver.Why.OWN_ORDER_AHEAD));
+                .containsExactly(new PassedOver("A", 5_500, 10_000_00, PassedOver.Why.OWN_ORDER_AHEAD));
     }
 
     @Test
@@ -463,15 +464,15 @@ class OwnOrdersTest {
         if (acknowledged) {
             shard.a.reports(WORKING, 0);
         }
-        assertThat(othersOnTheBestOffer()).containsOnly(others);
+        assertThat(othersOnTheBestOffer()).containsOnly(Sizes.of(others));
 
         shard.a.asks(5_400, others + 100);
         shard.market.feed("A").caughtUp(shard.a.now() - 2_000);
-        assertThat(othersOnTheBestOffer()).containsOnly(others);
+        assertThat(othersOnTheBestOffer()).containsOnly(Sizes.of(others));
 
         shard.a.reports(WORKING, 0);
         shard.a.feedCatchesUp();
-        assertThat(othersOnTheBestOffer()).containsOnly(others);
+        assertThat(othersOnTheBestOffer()).containsOnly(Sizes.of(others));
     }
 
     @ParameterizedTest
@@ -482,14 +483,14 @@ class OwnOrdersTest {
         shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
         shard.waitMillis(2);
         shard.a.feedCatchesUp();
-        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
 
         shard.waitMillis(2);
         shard.a.reports(WORKING, 0);
-        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
 
         shard.a.asks(5_400, 140);
-        assertThat(othersOnTheBestOffer()).containsOnly(40L);
+        assertThat(othersOnTheBestOffer()).containsOnly(40_00L);
     }
 
     @Test
@@ -500,7 +501,7 @@ class OwnOrdersTest {
         shard.waitMillis(10);
         shard.a.feedCatchesUp();
 
-        assertThat(othersOnTheBestOffer()).containsOnly(400L);
+        assertThat(othersOnTheBestOffer()).containsOnly(400_00L);
     }
 
     @Test
@@ -513,7 +514,7 @@ class OwnOrdersTest {
         shard.cancel(order);
         shard.a.reports(CANCELLED, 0);
 
-        assertThat(othersOnTheBestOffer()).containsOnly(400L);
+        assertThat(othersOnTheBestOffer()).containsOnly(400_00L);
     }
 
     /** By the leader, and by a standby. */

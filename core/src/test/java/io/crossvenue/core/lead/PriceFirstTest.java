@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
@@ -55,8 +56,8 @@ class PriceFirstTest {
         shard.a.reports(REJECTED, 0);
 
         assertThat(shard.a.orders)
-                .extracting(VenueOrder::price, VenueOrder::size)
-                .containsExactly(tuple(5_000, size), tuple(5_000, size));
+                .extracting(VenueOrder::price, VenueOrder::sizeHundredths)
+                .containsExactly(tuple(5_000, Sizes.of(size)), tuple(5_000, Sizes.of(size)));
         assertThat(shard.b.orders).isEmpty();
     }
 

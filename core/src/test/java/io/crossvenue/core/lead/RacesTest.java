@@ -91,7 +91,7 @@ class RacesTest {
 
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.b.orders).isEmpty();
-        assertThat(shard.order(order).filled()).isEqualTo(100);
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -183,7 +183,7 @@ class RacesTest {
         assertThat(shard.b.orders).isEmpty();
         shard.a.reports(CANCELLED, 80);
 
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(20L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(20_00L);
     }
 
     @Test
@@ -191,13 +191,13 @@ class RacesTest {
         long order = buyOnA(Finality.DEADLINE);
 
         shard.a.reports(CANCELLED, 40);
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(60L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(60_00L);
         shard.b.reports(FILLED, 60, fill("b", 60));
         assertThat(shard.order(order).isFinal()).isFalse();
         shard.a.reports(WORKING, 40, fill("a", 40));
 
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
-        assertThat(shard.order(order).filled()).isEqualTo(100);
+        assertThat(shard.order(order).filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -222,8 +222,8 @@ class RacesTest {
         shard.a.reports(WORKING, 25, fill("x", 25));
         shard.a.reports(WORKING, 60, fill("y", 35));
 
-        assertThat(shard.order(order).filled()).isEqualTo(60);
-        assertThat(shard.order(order).children().get(0).filled()).isEqualTo(60);
+        assertThat(shard.order(order).filled()).isEqualTo(60_00);
+        assertThat(shard.order(order).children().get(0).filled()).isEqualTo(60_00);
     }
 
     @Test
@@ -235,7 +235,7 @@ class RacesTest {
         shard.a.feedCatchesUp();
         shard.buy(IOC);
 
-        assertThat(shard.order(order).filled()).isEqualTo(130);
+        assertThat(shard.order(order).filled()).isEqualTo(130_00);
         assertThat(shard.ledger.quarantine("A")).contains("130 filled of 100");
         assertThat(shard.ledger.alerts()).hasSize(1);
         assertThat(shard.a.orders).hasSize(1);
@@ -252,7 +252,7 @@ class RacesTest {
         shard.b.asks(5_300, 100);
         int asked = shard.a.queries.size();
         shard.logStalled = true;
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_300, IOC, 0));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 5_300, IOC, 0));
 
         shard.waitMillis(1_000);
         assertThat(shard.a.queries).hasSize(asked);
@@ -270,11 +270,11 @@ class RacesTest {
         shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.KALSHI), Outcome.YES);
         shard.a.asks(5_000, 100);
 
-        long tooTight = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_175, IOC, 0));
+        long tooTight = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 5_175, IOC, 0));
         assertThat(shard.a.orders).isEmpty();
         assertThat(shard.order(tooTight).status()).isEqualTo(Status.CANCELLED);
         long enough = shard.buy(IOC);
-        shard.a.reports(FILLED, 100, new Execution("x", 5_000, 100, 1_750_000));
+        shard.a.reports(FILLED, 100, new Execution("x", 5_000, 100_00, 1_750_000));
 
         assertThat(shard.order(enough).status()).isEqualTo(Status.FILLED);
         assertThat(shard.order(enough).averageNetMicros()).isEqualTo(517_500);

@@ -86,7 +86,7 @@ class ReasonsTest {
         shard.submit(buy);
 
         assertThat(shard.leader.quote("C", buy).arrival().passedOver())
-                .containsExactly(new PassedOver("A", 5_000, 10, PassedOver.Why.CLAIMED));
+                .containsExactly(new PassedOver("A", 5_000, 10_00, PassedOver.Why.CLAIMED));
     }
 
     @Test
@@ -97,7 +97,7 @@ class ReasonsTest {
         shard.b.asks(5_600, 70);
 
         assertThat(shard.leader.quote("C", on("A", buy)).arrival().passedOver())
-                .containsExactly(new PassedOver("B", 5_000, 5_010, PassedOver.Why.NOT_CHOSEN));
+                .containsExactly(new PassedOver("B", 5_000, 5_010_00, PassedOver.Why.NOT_CHOSEN));
     }
 
     @Test
@@ -108,7 +108,7 @@ class ReasonsTest {
         shard.submit(buy);
 
         assertThat(shard.leader.quote("C", buy).arrival().passedOver())
-                .containsExactly(new PassedOver("A", 5_000, 10, PassedOver.Why.CLAIMED));
+                .containsExactly(new PassedOver("A", 5_000, 10_00, PassedOver.Why.CLAIMED));
     }
 
     private void assertQuoteAndOrderSayAfterTen(Terms terms, Stop why) {
@@ -116,7 +116,7 @@ class ReasonsTest {
                 .isEqualTo(why);
         long order = shard.submit(terms);
         shard.waitMillis(5);
-        shard.a.reports(FILLED, 10, new Execution("x", 4_800, 10, 0));
+        shard.a.reports(FILLED, 10, new Execution("x", 4_800, 10_00, 0));
         assertThat(shard.order(order).stop()).isEqualTo(why);
     }
 
@@ -189,14 +189,14 @@ class ReasonsTest {
             ScriptedVenue taken = refill % 2 == 0 ? shard.a : shard.b;
             (refill % 2 == 0 ? shard.b : shard.a).asks(5_000, 10);
             shard.waitMillis(2);
-            assertThat(taken.child().size()).isEqualTo(10);
+            assertThat(taken.child().sizeHundredths()).isEqualTo(10_00);
             taken.reports(FILLED, 10, ScriptedVenue.fill("x" + refill, 10));
             taken.asks(5_000, 0);
             taken.feedCatchesUp();
         }
 
         assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
-        assertThat(shard.order(order).filled()).isEqualTo(6_000);
+        assertThat(shard.order(order).filled()).isEqualTo(6_000_00);
         assertThat(shard.ledger.alerts()).isEmpty();
     }
 

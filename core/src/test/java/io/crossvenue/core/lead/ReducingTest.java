@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.ledger.HistoryCommand;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -37,25 +38,25 @@ class ReducingTest {
     @Test
     void theChildStaysAndHoldsItsWholeSizeUntilTheVenueConfirms() {
         shard.logStalled = true;
-        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
         assertThat(shard.a.reductions).isEmpty();
         shard.logStalled = false;
         shard.commit();
-        assertThat(shard.a.reductions).containsExactly(40L);
-        assertThat(shard.order(order).reserved()).isEqualTo(100);
-        assertThat(shard.order(order).terms().size()).isEqualTo(100);
+        assertThat(shard.a.reductions).containsExactly(40_00L);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        assertThat(shard.order(order).terms().size()).isEqualTo(100_00);
 
         confirm(40);
         shard.waitMillis(900);
 
-        assertThat(shard.order(order).terms().size()).isEqualTo(40);
+        assertThat(shard.order(order).terms().size()).isEqualTo(40_00);
         assertThat(shard.leader
                         .liquidity
                         .own("C")
                         .on("A")
                         .restingAt(Side.BUY, 5_200)
                         .total())
-                .isEqualTo(40);
+                .isEqualTo(40_00);
         assertThat(shard.a.cancels).isEmpty();
         assertThat(shard.a.orders).hasSize(1);
     }
@@ -63,29 +64,29 @@ class ReducingTest {
     @Test
     void aSizeThatNobodyAskedForFreesNothing() {
         confirm(40);
-        shard.amend(order, new Amendment("r1", 60, 0));
+        shard.amend(order, new Amendment("r1", 60_00, 0));
         confirm(40);
 
-        assertThat(shard.order(order).reserved()).isEqualTo(100);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
     }
 
     @Test
     void twoReductionsMayBeUnderWayAndAnOldConfirmationAddsNothingBack() {
-        shard.amend(order, new Amendment("r1", 60, 0));
-        shard.amend(order, new Amendment("r2", 40, 0));
+        shard.amend(order, new Amendment("r1", 60_00, 0));
+        shard.amend(order, new Amendment("r2", 40_00, 0));
         confirm(40);
         confirm(60);
         shard.waitMillis(900);
 
-        assertThat(shard.a.reductions).containsExactly(60L, 40L);
-        assertThat(shard.order(order).reserved()).isEqualTo(40);
+        assertThat(shard.a.reductions).containsExactly(60_00L, 40_00L);
+        assertThat(shard.order(order).reserved()).isEqualTo(40_00);
         assertThat(shard.a.cancels).isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
     void aRefusalOrSilenceLeadsToACancel(boolean refused) {
-        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
         if (refused) {
             shard.a.refuses(VenueReport.About.CANCEL);
         } else {
@@ -95,12 +96,12 @@ class ReducingTest {
 
         shard.a.reports(ChildState.CANCELLED, 0);
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L, 40L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(100_00L, 40_00L);
     }
 
     @Test
     void aFillOfTheSmallerSizeIsNoContradictionThoughTheConfirmationIsLost() {
-        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
         shard.newLeader();
 
         shard.a.reports(ChildState.FILLED, 40, ScriptedVenue.fill("x", 40));
@@ -111,8 +112,8 @@ class ReducingTest {
 
     @Test
     void aNewLeaderCancelsAChildWhoseSizeIsUnknown() {
-        shard.amend(order, new Amendment("r1", 40, 0));
-        shard.amend(order, new Amendment("r2", 100, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
+        shard.amend(order, new Amendment("r2", 100_00, 0));
 
         shard.newLeader();
 
@@ -134,7 +135,7 @@ class ReducingTest {
     void aChildThatIsBeingReducedStepsAsideAndRestsAgainWithItsNewSize(boolean confirmedFirst) {
         shard.a.shows(true, 5_100, 1_000);
         shard.b.shows(true, 4_900, 1_000);
-        shard.amend(order, new Amendment("r1", 40, 0));
+        shard.amend(order, new Amendment("r1", 40_00, 0));
 
         shard.submit(TestOrders.terms(Side.SELL, 1_000, 3_000, TimeInForce.GTC));
         assertThat(shard.b.orders).isEmpty();
@@ -142,21 +143,23 @@ class ReducingTest {
             confirm(40);
         }
         shard.a.reports(ChildState.CANCELLED, 0);
-        shard.a.reports(ChildState.FILLED, 1_000, new Execution("x", 5_100, 1_000, 0));
+        shard.a.reports(ChildState.FILLED, 1_000, new Execution("x", 5_100, 1_000_00, 0));
         shard.waitMillis(300);
 
         assertThat(Stream.concat(shard.a.orders.stream(), shard.b.orders.stream()))
-                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::size)
+                .extracting(VenueOrder::side, VenueOrder::price, VenueOrder::sizeHundredths)
                 .containsExactly(
-                        tuple(Side.BUY, 5_200, 100L), tuple(Side.SELL, 5_100, 1_000L), tuple(Side.BUY, 5_200, 40L));
+                        tuple(Side.BUY, 5_200, 100_00L),
+                        tuple(Side.SELL, 5_100, 1_000_00L),
+                        tuple(Side.BUY, 5_200, 40_00L));
     }
 
     @Test
     void aChildThatCouldNotRestAgainWithItsNewSizeStaysForASmallGain() {
         shard.a.shows(true, 5_000, 1_000);
         shard.b.shows(true, 4_900, 1_000);
-        shard.amend(order, new Amendment("r1", 3, 0));
-        List.of("A", "B").forEach(venue -> shard.market.feed(venue).publish(0, new ListingTerms(100, 5, null)));
+        shard.amend(order, new Amendment("r1", 3_00, 0));
+        List.of("A", "B").forEach(venue -> shard.market.feed(venue).publish(0, new ListingTerms(100, 5_00, null)));
 
         shard.submit(TestOrders.terms(Side.SELL, 100, 3_000, TimeInForce.IOC));
 
@@ -165,6 +168,6 @@ class ReducingTest {
     }
 
     private void confirm(long size) {
-        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), size));
+        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), Sizes.of(size)));
     }
 }

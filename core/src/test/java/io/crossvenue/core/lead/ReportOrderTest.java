@@ -88,7 +88,7 @@ class ReportOrderTest {
 
         shard.waitMillis(100);
         shard.a.answers(ChildState.FILLED, 100, word);
-        assertThat(shard.order(number).filled()).isEqualTo(60);
+        assertThat(shard.order(number).filled()).isEqualTo(60_00);
         shard.waitMillis(20_000);
         shard.a.answers(ChildState.FILLED, 100, word);
 
@@ -149,7 +149,7 @@ class ReportOrderTest {
 
         Execution word = ScriptedVenue.restated(fill("x", 40).withPrice(price), NEW_PRICE);
         shard.a.says(new VenueReport.Found(
-                child, 1, 0, 1, ChildState.PENDING, 40, List.of(word), VenueReport.Trouble.NONE, ""));
+                child, 1, 0, 1, ChildState.PENDING, 40_00, List.of(word), VenueReport.Trouble.NONE, ""));
 
         assertThat(shard.ledger.quarantine("A").isEmpty()).isEqualTo(price == 4_900);
     }
@@ -176,7 +176,7 @@ class ReportOrderTest {
 
         settleWhileAwayAndHearNotFound(number);
 
-        assertThat(shard.order(number).filled()).isEqualTo(40);
+        assertThat(shard.order(number).filled()).isEqualTo(40_00);
         assertThat(shard.order(number).corrections()).isEmpty();
     }
 
@@ -194,7 +194,7 @@ class ReportOrderTest {
 
         assertThat(shard.order(number).netFills())
                 .extracting(Fill::price, Fill::size)
-                .containsExactly(tuple(4_900, 100L));
+                .containsExactly(tuple(4_900, 100_00L));
     }
 
     private void settleWhileAwayAndHearNotFound(long number) {

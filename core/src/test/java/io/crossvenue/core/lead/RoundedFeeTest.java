@@ -6,6 +6,7 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Outcome;
@@ -30,21 +31,21 @@ class RoundedFeeTest {
     void aSmallOrderTakesTheLevel() {
         sell(19);
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(19L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(19_00L);
     }
 
     @Test
     void aLargerOneTakesWhatItSafelyCan() {
         sell(83);
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(19L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(19_00L);
     }
 
     @Test
     void smallBitesFillAnOrderWhole() {
         long order = sellInBitesOfFour(128);
         for (int bite = 0; bite < 32; bite++) {
-            shard.a.reports(ChildState.FILLED, 4, new Execution("x" + bite, 8_000, 4, 40_000));
+            shard.a.reports(ChildState.FILLED, 4, new Execution("x" + bite, 8_000, 4_00, 40_000));
         }
 
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
@@ -61,15 +62,16 @@ class RoundedFeeTest {
     void aQuoteSaysWhatKeepsItFromTheRestOfTheLevel() {
         shard.a.shows(true, 8_200, 444);
 
-        Quote quote = shard.leader.quote("C", new Terms(Side.SELL, Outcome.YES, 83, 8_098, TimeInForce.IOC, 0));
+        Quote quote = shard.leader.quote("C", new Terms(Side.SELL, Outcome.YES, 83_00, 8_098, TimeInForce.IOC, 0));
 
-        assertThat(quote.arrival().passedOver()).containsExactly(new PassedOver("A", 8_200, 425, PassedOver.Why.TERMS));
+        assertThat(quote.arrival().passedOver())
+                .containsExactly(new PassedOver("A", 8_200, 425_00, PassedOver.Why.TERMS));
     }
 
     @ParameterizedTest
     @CsvSource({"250, 1", "249, 0"})
     void aRestingChildComesBackIfAllTheBitesAreWorthItsPlace(long shown, int cancels) {
-        shard.submit(TestOrders.on("A", new Terms(Side.SELL, Outcome.YES, 5_000, 8_097, TimeInForce.GTC, 0)));
+        shard.submit(TestOrders.on("A", new Terms(Side.SELL, Outcome.YES, 5_000_00, 8_097, TimeInForce.GTC, 0)));
         shard.a.reports(ChildState.WORKING, 0);
 
         shard.a.shows(true, 8_200, shown);
@@ -81,11 +83,11 @@ class RoundedFeeTest {
     /** At 0.80 the fee is a cent each for a fill of up to 4. */
     private long sellInBitesOfFour(long size) {
         shard.a.shows(true, 8_000, 444);
-        return shard.submit(new Terms(Side.SELL, Outcome.YES, size, 7_887, TimeInForce.IOC, 0));
+        return shard.submit(new Terms(Side.SELL, Outcome.YES, Sizes.of(size), 7_887, TimeInForce.IOC, 0));
     }
 
     private void sell(long size) {
         shard.a.shows(true, 8_200, 444);
-        shard.submit(new Terms(Side.SELL, Outcome.YES, size, 8_097, TimeInForce.IOC, 0));
+        shard.submit(new Terms(Side.SELL, Outcome.YES, Sizes.of(size), 8_097, TimeInForce.IOC, 0));
     }
 }

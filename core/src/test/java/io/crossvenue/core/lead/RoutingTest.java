@@ -38,12 +38,12 @@ class RoutingTest {
 
         long order = shard.buy(IOC);
         shard.a.reports(FILLED, 60, fill("a", 60));
-        shard.b.reports(FILLED, 40, new Execution("b", 5_100, 40, 0));
+        shard.b.reports(FILLED, 40, new Execution("b", 5_100, 40_00, 0));
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(60L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(60_00L);
         assertThat(shard.order(order).status()).isEqualTo(Status.FILLED);
         assertThat(shard.order(order).arrival().bestVenue()).isEqualTo("A");
-        assertThat(shard.order(order).saving()).isEqualTo(new Saving(100, 400_000));
+        assertThat(shard.order(order).saving()).isEqualTo(new Saving(100_00, 400_000));
     }
 
     @Test
@@ -79,13 +79,13 @@ class RoutingTest {
         shard.a.shows(true, 5_200, 100);
         shard.a.feedCatchesUp();
 
-        shard.submit(new Terms(Side.SELL, Outcome.YES, 100, 3_000, GTC, 0));
-        shard.b.reports(FILLED, 10, new Execution("b", 4_900, 10, 0));
+        shard.submit(new Terms(Side.SELL, Outcome.YES, 100_00, 3_000, GTC, 0));
+        shard.b.reports(FILLED, 10, new Execution("b", 4_900, 10_00, 0));
 
         assertThat(shard.a.orders)
                 .filteredOn(child -> child.side() == Side.SELL)
                 .allMatch(child -> child.price() > 5_200);
-        assertThat(shard.b.orders.get(0).size()).isEqualTo(10);
+        assertThat(shard.b.orders.get(0).sizeHundredths()).isEqualTo(10_00);
     }
 
     @Test
@@ -127,8 +127,8 @@ class RoutingTest {
 
     @Test
     void anOrderExpiresOnTimeAndWhenItsContractCloses() {
-        long dated =
-                shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, GTD, shard.time.wallMicros() + 12_000_000));
+        long dated = shard.submit(
+                new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, GTD, shard.time.wallMicros() + 12_000_000));
         shard.a.reports(WORKING, 0);
         shard.waitMillis(11_899);
         assertThat(shard.a.cancels).isEmpty();
@@ -192,9 +192,9 @@ class RoutingTest {
         mixed.a.asks(3_000, 60);
         mixed.b.shows(true, 6_900, 40);
 
-        long order = mixed.submit(new Terms(Side.BUY, Outcome.NO, 100, 3_100, IOC, 0));
-        mixed.a.reports(FILLED, 60, new Execution("a", 3_000, 60, 0));
-        mixed.b.reports(FILLED, 40, new Execution("b", 6_900, 40, 0));
+        long order = mixed.submit(new Terms(Side.BUY, Outcome.NO, 100_00, 3_100, IOC, 0));
+        mixed.a.reports(FILLED, 60, new Execution("a", 3_000, 60_00, 0));
+        mixed.b.reports(FILLED, 40, new Execution("b", 6_900, 40_00, 0));
 
         assertThat(List.of(
                         mixed.a.child().symbol(),
@@ -202,7 +202,7 @@ class RoutingTest {
                         mixed.b.child().side()))
                 .containsExactly("C.A", Side.BUY, Side.SELL);
         assertThat(mixed.order(order).fills()).extracting(Fill::price).containsExactly(3_000, 3_100);
-        assertThat(mixed.order(order).netYes()).isEqualTo(-100);
+        assertThat(mixed.order(order).netYes()).isEqualTo(-100_00);
     }
 
     @Test
@@ -215,7 +215,7 @@ class RoutingTest {
         twoVenues.b.asks(5_200, 1_000);
         twoVenues.b.reports(ChildState.CANCELLED, 0);
 
-        assertThat(twoVenues.a.orders).extracting(VenueOrder::size).containsExactly(40L);
-        assertThat(twoVenues.b.orders).extracting(VenueOrder::size).containsExactly(60L, 60L);
+        assertThat(twoVenues.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(40_00L);
+        assertThat(twoVenues.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(60_00L, 60_00L);
     }
 }

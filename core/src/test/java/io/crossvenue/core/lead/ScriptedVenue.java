@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
@@ -45,7 +46,7 @@ final class ScriptedVenue {
     }
 
     static Execution fill(String execId, long size) {
-        return new Execution(execId, 5_000, size, 0);
+        return new Execution(execId, 5_000, Sizes.of(size), 0);
     }
 
     static Execution restated(Execution fill, Restatement how) {
@@ -116,7 +117,7 @@ final class ScriptedVenue {
     }
 
     void shows(boolean bid, int price, long size) {
-        shard.market.feed(name).level(0, bid, price, size);
+        shard.market.feed(name).level(0, bid, price, Sizes.of(size));
     }
 
     void feedCatchesUp() {
@@ -133,7 +134,7 @@ final class ScriptedVenue {
 
     void reports(ChildState state, long filled, Execution... fills) {
         says(new VenueReport.Found(
-                child().childId(), now(), 0, now(), state, filled, List.of(fills), Trouble.NONE, ""));
+                child().childId(), now(), 0, now(), state, Sizes.of(filled), List.of(fills), Trouble.NONE, ""));
     }
 
     void tells(String childId, ChildState state) {
@@ -142,7 +143,15 @@ final class ScriptedVenue {
 
     void answers(ChildState state, long filled, Execution... fills) {
         says(new VenueReport.Found(
-                child().childId(), now(), lastQuery(), now(), state, filled, List.of(fills), Trouble.NONE, ""));
+                child().childId(),
+                now(),
+                lastQuery(),
+                now(),
+                state,
+                Sizes.of(filled),
+                List.of(fills),
+                Trouble.NONE,
+                ""));
     }
 
     /** Says of each child asked about since the last call that it rests unfilled. */
@@ -185,7 +194,7 @@ final class ScriptedVenue {
                         0,
                         now(),
                         ChildState.PENDING,
-                        child().size(),
+                        child().sizeHundredths(),
                         List.of(each),
                         Trouble.NONE,
                         ""))

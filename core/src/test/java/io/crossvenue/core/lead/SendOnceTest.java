@@ -46,7 +46,15 @@ class SendOnceTest {
         long now = shard.a.now();
 
         shard.a.says(new VenueReport.Found(
-                proposed.id() + "-1", now, 0, now, ChildState.WORKING, 372, List.of(), VenueReport.Trouble.NONE, ""));
+                proposed.id() + "-1",
+                now,
+                0,
+                now,
+                ChildState.WORKING,
+                372_00,
+                List.of(),
+                VenueReport.Trouble.NONE,
+                ""));
         shard.waitMillis(500);
 
         assertThat(shard.leader.ahead().orders().byNumber(order)).isEqualTo(proposed);
@@ -96,7 +104,7 @@ class SendOnceTest {
         }
         long expireAt = shard.a.now() + 300_000;
 
-        shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, expireAt));
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTD, expireAt));
 
         assertThat(shard.a.child().lastEntryMicros()).isEqualTo(expireAt);
     }
@@ -141,7 +149,7 @@ class SendOnceTest {
         shard.a.doesNotFind(shard.a.child().childId(), shard.a.lastQuery(), 0);
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
-        assertThat(shard.order(order).filled()).isEqualTo(30);
+        assertThat(shard.order(order).filled()).isEqualTo(30_00);
         assertThat(shard.order(order).notes()).extracting(Note::by).containsExactly("ops");
     }
 

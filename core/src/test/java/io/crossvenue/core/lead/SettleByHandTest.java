@@ -16,6 +16,7 @@ import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -49,8 +50,8 @@ class SettleByHandTest {
                 List.of(shard.ledger.desk().contract("C").withTerms("A", ListingTerms.of(0, 0, rebate)))));
         long order = cutOff();
 
-        assertThat(refusal(order, new Execution("x", 5_000, 10, -20_000))).contains("is below -0.01");
-        assertThat(shard.settle(order, false, new Execution("x", 5_000, 10, -10_000)))
+        assertThat(refusal(order, new Execution("x", 5_000, 10_00, -20_000))).contains("is below -0.01");
+        assertThat(shard.settle(order, false, new Execution("x", 5_000, 10_00, -10_000)))
                 .containsExactly(Optional.empty());
     }
 
@@ -72,7 +73,7 @@ class SettleByHandTest {
         shard.a.answers(CANCELLED, 40, fill("x", 40));
 
         assertThat(shard.order(order).isFinal()).isTrue();
-        assertThat(shard.order(order).filled()).isEqualTo(40);
+        assertThat(shard.order(order).filled()).isEqualTo(40_00);
         assertThat(shard.order(order).corrections()).isEmpty();
         assertThat(shard.ledger.quarantine("A")).isEmpty();
         assertThat(shard.ledger.followUps().strays()).isEmpty();
@@ -263,11 +264,11 @@ class SettleByHandTest {
         assertThat(shard.order(order).corrections())
                 .extracting(each -> each.trade().execId(), each -> each.trade().price(), Correction::sizeChange)
                 .containsExactly(
-                        tuple("mine", 5_000, -60L),
-                        tuple("e4", 5_100, 15L),
-                        tuple("e3", 5_000, 25L),
-                        tuple("e2", 4_800, 30L),
-                        tuple("e1", 4_800, 30L));
+                        tuple("mine", 5_000, -60_00L),
+                        tuple("e4", 5_100, 15_00L),
+                        tuple("e3", 5_000, 25_00L),
+                        tuple("e2", 4_800, 30_00L),
+                        tuple("e1", 4_800, 30_00L));
         assertThat(shard.ledger.followUps().strays()).isEmpty();
     }
 
@@ -279,7 +280,7 @@ class SettleByHandTest {
 
         assertThat(shard.order(order))
                 .extracting(Order::status, Order::stop, Order::filled)
-                .containsExactly(Status.CANCELLED, Stop.SETTLED, 60L);
+                .containsExactly(Status.CANCELLED, Stop.SETTLED, 60_00L);
         assertThat(shard.b.orders).isEmpty();
     }
 
@@ -289,14 +290,14 @@ class SettleByHandTest {
 
         shard.settle(order, true, fill("mine", 60));
         shard.waitMillis(200);
-        assertThat(shard.b.child().size()).isEqualTo(40);
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(40_00);
         shard.b.reports(WORKING, 0);
         shard.a.logOn();
         shard.a.answers(CANCELLED, 70, fill("e1", 60), fill("e2", 10));
 
         assertThat(shard.order(order).stop()).isEqualTo(Stop.SETTLED);
         assertThat(shard.b.cancels).containsExactly(shard.b.child());
-        assertThat(shard.order(order).netFilled()).isEqualTo(70);
+        assertThat(shard.order(order).netFilled()).isEqualTo(70_00);
     }
 
     @Test
@@ -304,10 +305,12 @@ class SettleByHandTest {
         long order = cutOff();
         int price = shard.a.child().price();
 
-        assertThat(refusal(order, new Execution("x", 5_000, 10, -500_000_000))).contains("fee of fill 'x' is below 0");
-        assertThat(refusal(order, new Execution("x", price + 100, 10, 0))).contains("worse than the child's own");
-        assertThat(refusal(order, new Execution("x", 0, 10, 0))).contains("above 0");
-        assertThat(refusal(order, new Execution("x", 5_000, 10, 500_000_000))).contains("breaks the limit");
+        assertThat(refusal(order, new Execution("x", 5_000, 10_00, -500_000_000)))
+                .contains("fee of fill 'x' is below 0");
+        assertThat(refusal(order, new Execution("x", price + 100, 10_00, 0))).contains("worse than the child's own");
+        assertThat(refusal(order, new Execution("x", 0, 10_00, 0))).contains("above 0");
+        assertThat(refusal(order, new Execution("x", 5_000, 10_00, 500_000_000)))
+                .contains("breaks the limit");
         assertThat(refusal(order, fill("x", 0))).contains("size of fill 'x'");
         assertThat(refusal(order, fill("x", 60), fill("y", 60))).contains("120 filled of 100");
         assertThat(refusal(order, fill("x", 10), fill("x", 10))).contains("twice");
@@ -353,8 +356,8 @@ class SettleByHandTest {
         assertThat(corrected.corrections())
                 .extracting(Correction::kind, each -> each.trade().execId(), Correction::sizeChange)
                 .containsExactly(
-                        tuple(Correction.Kind.LATE_FILL, "e3", 20L), tuple(Correction.Kind.LATE_FILL, "e2", 20L));
-        assertThat(corrected).extracting(Order::status, Order::filled).containsExactly(Status.CANCELLED, 60L);
+                        tuple(Correction.Kind.LATE_FILL, "e3", 20_00L), tuple(Correction.Kind.LATE_FILL, "e2", 20_00L));
+        assertThat(corrected).extracting(Order::status, Order::filled).containsExactly(Status.CANCELLED, 60_00L);
         assertThat(shard.ledger.alerts())
                 .extracting(Note::text)
                 .filteredOn(text -> text.contains("late fill"))
@@ -372,14 +375,14 @@ class SettleByHandTest {
 
         assertThat(shard.order(order).corrections())
                 .extracting(Correction::sizeChange)
-                .containsExactly(-15L);
+                .containsExactly(-15_00L);
     }
 
     @Test
     void theVenuesPriceReplacesTheOperatorsAndItsBustFindsTheOperatorsFill() {
         long order = cutOff();
         shard.settle(order, false, fill("mine", 60));
-        Execution real = new Execution("e1", 4_900, 60, 0);
+        Execution real = new Execution("e1", 4_900, 60_00, 0);
 
         shard.a.logOn();
         shard.a.answers(CANCELLED, 60, real);
@@ -399,7 +402,7 @@ class SettleByHandTest {
     void aBustThatOvertakesItsFillStillTakesItBack(int given) {
         long order = cutOff();
         shard.settle(order, false, given == 0 ? new Execution[0] : new Execution[] {fill("mine", given)});
-        Execution real = new Execution("e1", 4_900, 40, 0);
+        Execution real = new Execution("e1", 4_900, 40_00, 0);
 
         shard.a.logOn();
         shard.a.reports(CANCELLED, 40, ScriptedVenue.restated(real, new Restatement("c1", true, shard.a.now())));
@@ -412,15 +415,15 @@ class SettleByHandTest {
     void aNewPriceThatOvertakesItsFillStillStands() {
         long order = cutOff();
         shard.settle(order, false);
-        Execution repriced = new Execution("e1", 4_800, 40, 0);
+        Execution repriced = new Execution("e1", 4_800, 40_00, 0);
 
         shard.a.logOn();
         shard.a.reports(CANCELLED, 40, ScriptedVenue.restated(repriced, new Restatement("c1", false, shard.a.now())));
-        shard.a.answers(CANCELLED, 40, new Execution("e1", 4_900, 40, 0));
+        shard.a.answers(CANCELLED, 40, new Execution("e1", 4_900, 40_00, 0));
 
         assertThat(shard.order(order).netFills())
                 .extracting(Fill::price, Fill::size)
-                .containsExactly(tuple(4_800, 40L));
+                .containsExactly(tuple(4_800, 40_00L));
     }
 
     @Test
@@ -470,7 +473,7 @@ class SettleByHandTest {
     /** Where a sell with a limit of 0.51 rests on B. It is cancelled again. */
     private int priceOfANewOffer() {
         shard.a.drop();
-        long order = shard.submit(new Terms(Side.SELL, Outcome.YES, 10, 5_100, TimeInForce.GTC, 0));
+        long order = shard.submit(new Terms(Side.SELL, Outcome.YES, 10_00, 5_100, TimeInForce.GTC, 0));
         shard.cancel(order);
         shard.b.reports(CANCELLED, 0);
         shard.a.logOn();
@@ -478,7 +481,7 @@ class SettleByHandTest {
     }
 
     private static Execution fillAt(int time, int price, long size) {
-        return new Execution("e" + time, price, size, 0, time, LiquidityFlag.TAKER, null);
+        return new Execution("e" + time, price, Sizes.of(size), 0, time, LiquidityFlag.TAKER, null);
     }
 
     private String refusal(long order, Execution... fills) {

@@ -5,6 +5,7 @@ import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -38,7 +39,7 @@ class SharedLevelTest {
         shard.a.feedCatchesUp();
         shard.waitMillis(5);
 
-        assertThat(shard.a.orders).extracting(VenueOrder::size).containsExactly(100L, 100L);
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(100_00L, 100_00L);
     }
 
     @Test
@@ -124,10 +125,10 @@ class SharedLevelTest {
         long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
         long third = shard.buy(TimeInForce.IOC);
         assertThat(pricesOf(second)).containsExactly(5_100);
-        assertThat(shard.b.orders).extracting(VenueOrder::size).containsExactly(50L);
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(50_00L);
 
         shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
-        shard.b.reports(ChildState.FILLED, 50, new Execution("y", 5_100, 50, 0));
+        shard.b.reports(ChildState.FILLED, 50, new Execution("y", 5_100, 50_00, 0));
         shard.waitMillis(10);
 
         assertThat(pricesOf(second)).containsExactly(5_100, 5_100);
@@ -324,7 +325,7 @@ class SharedLevelTest {
         shard.waitMillis(10);
         switch (how) {
             case REDUCED -> {
-                shard.amend(colleague, new Amendment("less", 10, 0));
+                shard.amend(colleague, new Amendment("less", 10_00, 0));
                 confirmAReductionTo(10);
             }
             case FILLED_BY_ITS_FIRST_REPORT -> shard.a.reports(ChildState.WORKING, 990, ScriptedVenue.fill("x", 990));
@@ -337,7 +338,7 @@ class SharedLevelTest {
         int cancels = shard.a.cancels.size();
 
         long buy = shard.buy(TimeInForce.IOC);
-        shard.a.asks(5_000, shard.order(colleague).children().get(0).atRisk());
+        shard.a.asks(5_000, Sizes.whole(shard.order(colleague).children().get(0).atRisk()));
         shard.a.feedCatchesUp();
         shard.waitMillis(10);
 
@@ -350,7 +351,7 @@ class SharedLevelTest {
         long colleague = sellOnAVenueThatReduces();
         shard.a.reports(ChildState.WORKING, 0);
         shard.waitMillis(10);
-        shard.amend(colleague, new Amendment("less", 10, 0));
+        shard.amend(colleague, new Amendment("less", 10_00, 0));
         shard.a.asks(5_000, 110);
         shard.a.feedCatchesUp();
 
@@ -368,7 +369,7 @@ class SharedLevelTest {
         long colleague = sellOnAVenueThatReduces();
         shard.a.reports(ChildState.WORKING, 0);
         shard.waitMillis(10);
-        shard.amend(colleague, new Amendment("less", 10, 0));
+        shard.amend(colleague, new Amendment("less", 10_00, 0));
         shard.a.asks(5_000, 110);
         shard.a.feedCatchesUp();
         shard.waitMillis(10);
@@ -391,8 +392,8 @@ class SharedLevelTest {
     }
 
     private void confirmAReductionTo(long size) {
-        assertThat(shard.a.reductions).containsExactly(size);
-        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), size));
+        assertThat(shard.a.reductions).containsExactly(Sizes.of(size));
+        shard.a.says(new VenueReport.Reduced(shard.a.child().childId(), shard.a.now(), Sizes.of(size)));
     }
 
     @Test
@@ -417,11 +418,11 @@ class SharedLevelTest {
         long order = shard.restOnA();
         shard.a.shows(true, 5_200, 100);
         shard.waitMillis(5);
-        assertThat(ownBid()).isEqualTo(100);
+        assertThat(ownBid()).isEqualTo(100_00);
 
         shard.cancel(order);
         shard.a.reports(ChildState.CANCELLED, 0);
-        assertThat(ownBid()).isEqualTo(100);
+        assertThat(ownBid()).isEqualTo(100_00);
 
         shard.a.feedCatchesUp();
         assertThat(ownBid()).isZero();

@@ -45,7 +45,7 @@ class SickVenueTest {
     @ValueSource(ints = {OrderOptions.UNSET, 0, 60_000})
     void aVenueThatHasTurnedSlowKeepsItsOrders(int workForMillis) {
         leaveUnanswered(10);
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.IOC, 0);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.IOC, 0);
 
         long order = shard.submit(terms.with(terms.options().withWorkForMillis(workForMillis)));
 
@@ -135,7 +135,7 @@ class SickVenueTest {
                         0,
                         shard.b.now(),
                         ChildState.FILLED,
-                        100,
+                        100_00,
                         List.of(fill("b" + told, 100)),
                         Trouble.NONE,
                         ""));

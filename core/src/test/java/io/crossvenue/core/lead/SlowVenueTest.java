@@ -4,6 +4,7 @@ import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueReport;
@@ -29,7 +30,7 @@ class SlowVenueTest {
                     0,
                     shard.a.now(),
                     ChildState.WORKING,
-                    filled,
+                    Sizes.of(filled),
                     List.of(fill("x" + filled, 1)),
                     Trouble.NONE,
                     ""));

@@ -55,7 +55,7 @@ class StandbyTest {
                         .on("A")
                         .restingAt(Side.BUY, shard.a.child().price())
                         .total())
-                .isEqualTo(600_000);
+                .isEqualTo(600_000_00);
     }
 
     @Test
@@ -131,7 +131,7 @@ class StandbyTest {
         shard.a.shows(true, 4_000, 10);
         shard.b.shows(true, 4_900, 10);
         long order = shard.submit(
-                new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTD, shard.time.wallMicros() + 700_000));
+                new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTD, shard.time.wallMicros() + 700_000));
         shard.a.reports(ChildState.WORKING, 0);
         shard.newLeader();
 

@@ -18,6 +18,7 @@ import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.PlainOrderTable;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -127,8 +128,8 @@ class StandingStateTest {
     @Test
     void expiredOrdersGoNearestTheMarketFirst() {
         long expireAtMicros = restCrowd();
-        long nearer = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_500, TimeInForce.GTD, expireAtMicros));
-        long nearest = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTD, expireAtMicros));
+        long nearer = rest(new Terms(Side.BUY, Outcome.YES, 100_00, 4_500, TimeInForce.GTD, expireAtMicros));
+        long nearest = rest(new Terms(Side.BUY, Outcome.YES, 100_00, 4_900, TimeInForce.GTD, expireAtMicros));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
         long withdrawn = withdrawEarlyUntilJustBefore(expireAtMicros);
@@ -147,7 +148,7 @@ class StandingStateTest {
         for (Stop why : List.of(Stop.EXPIRY, Stop.KILL_SWITCH)) {
             shard = new TestShard(Finality.ORDERED);
             long expireAtMicros = why == Stop.EXPIRY ? restCrowd() : restMany(MANY, 60_000_000);
-            long sell = rest(new Terms(Side.SELL, Outcome.YES, 100, 8_000, TimeInForce.GTD, expireAtMicros));
+            long sell = rest(new Terms(Side.SELL, Outcome.YES, 100_00, 8_000, TimeInForce.GTD, expireAtMicros));
             for (ScriptedVenue venue : List.of(shard.a, shard.b)) {
                 venue.shows(true, 5_000, 10);
                 venue.shows(false, 7_950, 10);
@@ -179,7 +180,7 @@ class StandingStateTest {
     @Test
     void aKillSwitchStopsAnOrderNearTheMarketBeforeMostOlderOnes() {
         restMany();
-        long near = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_900, TimeInForce.GTC, 0));
+        long near = rest(new Terms(Side.BUY, Outcome.YES, 100_00, 4_900, TimeInForce.GTC, 0));
         shard.a.shows(true, 5_000, 10);
         shard.b.shows(true, 5_000, 10);
 
@@ -207,7 +208,7 @@ class StandingStateTest {
 
         for (VenueOrder taker : List.copyOf(other.orders)) {
             Order order = shard.order(shard.ledger.ids().number(OrderIds.parentOf(taker.childId())));
-            report(order, ChildState.FILLED, 100, new Execution(taker.childId(), 3_900, 100, 0));
+            report(order, ChildState.FILLED, 100, new Execution(taker.childId(), 3_900, 100_00, 0));
         }
         shard.waitMillis(5);
         assertThat(used.cancels.stream().distinct()).hasSize(2 * MOVING_MAX);
@@ -231,8 +232,8 @@ class StandingStateTest {
     @Test
     void anExpiredOrderDoesNotWaitBehindABacklogOfDecisions() {
         restMany();
-        long expiring =
-                rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 105_000));
+        long expiring = rest(
+                new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 105_000));
         shard.ledger
                 .orders()
                 .open()
@@ -250,9 +251,9 @@ class StandingStateTest {
     void aTradersCancelDoesNotWaitBehindABacklogOfDecisions() {
         restMany();
         List<Order> backlog = shard.ledger.orders().open().toList();
-        long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
-        backlog.forEach(order ->
-                shard.leader.amend(order, new Amendment("a" + order.number(), 200, 0), fresh(), "T", ChangeDate.NONE));
+        long cancelled = rest(new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0));
+        backlog.forEach(order -> shard.leader.amend(
+                order, new Amendment("a" + order.number(), 200_00, 0), fresh(), "T", ChangeDate.NONE));
         shard.leader.propose(new OrderEdit.StopOrder(cancelled, Stop.TRADER, "T"));
 
         shard.leader.decide();
@@ -276,7 +277,8 @@ class StandingStateTest {
 
     @Test
     void anExpiryFollowsAClockThatHasJumped() {
-        shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 60_000_000));
+        shard.submit(
+                new Terms(Side.BUY, Outcome.YES, 1_00, 4_000, TimeInForce.GTD, shard.time.wallMicros() + 60_000_000));
 
         shard.time.skewMicros = 60_000_000;
         shard.waitMillis(5_000);
@@ -301,7 +303,7 @@ class StandingStateTest {
         restMany();
         ScriptedVenue used = shard.a.orders.isEmpty() ? shard.b : shard.a;
         ScriptedVenue other = used.equals(shard.a) ? shard.b : shard.a;
-        Order small = shard.order(shard.submit(new Terms(Side.BUY, Outcome.YES, 1, 4_000, TimeInForce.GTC, 0)));
+        Order small = shard.order(shard.submit(new Terms(Side.BUY, Outcome.YES, 1_00, 4_000, TimeInForce.GTC, 0)));
         report(small, ChildState.WORKING, 0);
 
         for (int millis = 0; millis < 400; millis++) {
@@ -317,7 +319,7 @@ class StandingStateTest {
     void aNewLeaderInheritsOverSeveralTurnsAndKnowsEveryChildAtTheEnd() {
         restMany();
         for (int i = 0; i < 5 * MANY; i++) {
-            shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0));
+            shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0));
         }
         int onA = shard.a.orders.size();
         Leader next = new Leader(shard.ledger, shard.market, 1, 9, shard.time, Tactics.STANDARD, shard);
@@ -330,8 +332,8 @@ class StandingStateTest {
 
         assertThat(next.inheriting()).isFalse();
         assertThat(next.gateway("A").watched()).isEqualTo(onA);
-        assertThat(next.liquidity.own(book).othersSize(Side.BUY, 4_000, 100L * onA + 7))
-                .isEqualTo(7);
+        assertThat(next.liquidity.own(book).othersSize(Side.BUY, 4_000, Sizes.of(100L * onA + 7)))
+                .isEqualTo(7_00);
     }
 
     @Test
@@ -375,7 +377,7 @@ class StandingStateTest {
         shard.change(new DeskChange.SetLimits("", Limits.UNSET));
         TimeInForce timeInForce = expireAtMicros == 0 ? TimeInForce.GTC : TimeInForce.GTD;
         for (int i = 0; i < orders; i++) {
-            rest(new Terms(Side.BUY, Outcome.YES, 100, 4_000, timeInForce, expireAtMicros));
+            rest(new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, timeInForce, expireAtMicros));
             shard.waitMillis(1);
         }
         shard.waitMillis(1_100);
@@ -453,7 +455,7 @@ class StandingStateTest {
         return new Terms(
                 side,
                 random.nextBoolean() ? Outcome.YES : Outcome.NO,
-                10 + random.nextInt(90),
+                Sizes.of(10 + random.nextInt(90)),
                 limit,
                 TimeInForce.GTC,
                 0);
@@ -475,19 +477,23 @@ class StandingStateTest {
         } else if (choice < 7 && !order.isFinal() && order.stop() == null) {
             shard.leader.amend(
                     order,
-                    new Amendment(id, order.filled() + 1 + random.nextInt(100), 0),
+                    new Amendment(id, order.filled() + 1_00 + Sizes.of(random.nextInt(100)), 0),
                     fresh(),
                     "T",
                     ChangeDate.NONE);
         } else if (choice < 10 && child != null && child.filled() > 0) {
             Execution first = execution(child, "first", 1);
-            report(order, child.state(), child.filled(), restated(first, new Restatement(id, true, 5)));
+            report(order, child.state(), Sizes.whole(child.filled()), restated(first, new Restatement(id, true, 5)));
         } else if (child != null && !child.state().ended()) {
-            long size = child.filled() == 0 ? 1 : 1 + random.nextLong(child.atRisk());
-            ChildState state = size == child.atRisk()
+            long size = child.filled() == 0 ? 1 : 1 + random.nextLong(Sizes.whole(child.atRisk()));
+            ChildState state = Sizes.of(size) == child.atRisk()
                     ? ChildState.FILLED
                     : choice < 14 ? ChildState.CANCELLED : ChildState.WORKING;
-            report(order, state, child.filled() + size, execution(child, child.filled() == 0 ? "first" : id, size));
+            report(
+                    order,
+                    state,
+                    Sizes.whole(child.filled() + Sizes.of(size)),
+                    execution(child, child.filled() == 0 ? "first" : id, size));
         }
     }
 
@@ -502,7 +508,15 @@ class StandingStateTest {
                 .map(fill -> fill.withPrice(order.terms().outcome().price(fill.price(), Outcome.YES)))
                 .toList();
         venue.says(new VenueReport.Found(
-                child.id(), venue.now(), 0, venue.now(), state, filled, listed, VenueReport.Trouble.NONE, ""));
+                child.id(),
+                venue.now(),
+                0,
+                venue.now(),
+                state,
+                Sizes.of(filled),
+                listed,
+                VenueReport.Trouble.NONE,
+                ""));
     }
 
     private void checkHealth() {
@@ -532,15 +546,15 @@ class StandingStateTest {
                 List<String> large = new ArrayList<>();
                 OwnLevel level = shard.leader.liquidity.own(book).restingAt(side, price);
                 if (level != null) {
-                    level.eachOver(30, large::add);
+                    level.eachOver(30_00, large::add);
                 }
 
-                assertThat(shard.leader.liquidity.own(book).othersSize(side, price, 100_000))
-                        .isEqualTo(
-                                100_000 - ours.stream().mapToLong(Child::atRisk).sum());
+                assertThat(shard.leader.liquidity.own(book).othersSize(side, price, 100_000_00))
+                        .isEqualTo(100_000_00
+                                - ours.stream().mapToLong(Child::atRisk).sum());
                 assertThat(large)
                         .containsExactlyInAnyOrderElementsOf(ours.stream()
-                                .filter(child -> child.atRisk() > 30)
+                                .filter(child -> child.atRisk() > 30_00)
                                 .map(Child::id)
                                 .toList());
             }

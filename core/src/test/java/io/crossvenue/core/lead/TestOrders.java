@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -14,7 +15,7 @@ final class TestOrders {
     private TestOrders() {}
 
     static Terms terms(Side side, long size, int limit, TimeInForce timeInForce) {
-        return new Terms(side, Outcome.YES, size, limit, timeInForce, 0);
+        return new Terms(side, Outcome.YES, Sizes.of(size), limit, timeInForce, 0);
     }
 
     static Terms on(String venue, Terms terms) {

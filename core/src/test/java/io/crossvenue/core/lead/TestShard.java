@@ -146,7 +146,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
 
     /** Buys 100 at up to 0.52. */
     long buy(TimeInForce timeInForce) {
-        return submit(new Terms(Side.BUY, Outcome.YES, 100, 5_200, timeInForce, 0));
+        return submit(new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, timeInForce, 0));
     }
 
     /** Leaves a buy of 100 resting and acknowledged on A. */

@@ -53,7 +53,7 @@ class TradersChoiceTest {
         }
 
         assertThat(shard.order(order).stop()).isEqualTo(Stop.TIME_UP);
-        assertThat(shard.order(order).filled()).isEqualTo(13);
+        assertThat(shard.order(order).filled()).isEqualTo(13_00);
     }
 
     @Test
@@ -136,7 +136,7 @@ class TradersChoiceTest {
         shard.waitMillis(1);
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
-        assertThat(shard.order(order).filled()).isEqualTo(1);
+        assertThat(shard.order(order).filled()).isEqualTo(1_00);
     }
 
     @Test
@@ -149,7 +149,7 @@ class TradersChoiceTest {
         assertThat(shard.a.orders).isEmpty();
         assertThat(shard.b.orders).hasSize(1);
         assertThat(shard.order(order).arrival().passedOver())
-                .containsExactly(new PassedOver("A", 5_000, 100, PassedOver.Why.NOT_CHOSEN));
+                .containsExactly(new PassedOver("A", 5_000, 100_00, PassedOver.Why.NOT_CHOSEN));
         assertThatThrownBy(() -> shard.submit(on("Z", terms(BUY, 1, 5_200, IOC))))
                 .hasMessage("venues names the unknown venue 'Z'");
     }

@@ -78,7 +78,7 @@ class VenueExpiryTest {
         a.clockOffsetMicros = 2_000_000;
         a.logOn();
 
-        shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, last));
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, last));
 
         assertThat(a.child().expireMicros()).isEqualTo(last);
     }
@@ -108,7 +108,7 @@ class VenueExpiryTest {
         a.reports(ChildState.CANCELLED, 0);
         a.asks(4_000, 40);
         shard.waitMillis(10);
-        a.reports(ChildState.FILLED, 40, new Execution("x", 4_000, 40, 0));
+        a.reports(ChildState.FILLED, 40, new Execution("x", 4_000, 40_00, 0));
         assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
         shard.waitMillis(90);
 
@@ -145,7 +145,7 @@ class VenueExpiryTest {
     @Test
     void withUnderASecondToLiveAnOrderRestsOnlyWhereItCanBeEndedInTime() {
         a.guarantees = Guarantees.ALL.withExpiry(1_000_000);
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, at(900));
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, at(900));
         shard.submit(terms);
         shard.waitMillis(100);
         shard.b.logOn();
@@ -213,7 +213,7 @@ class VenueExpiryTest {
     void anAmendedOrdersNewChildHasTheExpiryToo() {
         long order = rest(5_000);
 
-        shard.amend(order, new Amendment("more", 150, 0));
+        shard.amend(order, new Amendment("more", 150_00, 0));
 
         assertThat(a.orders).extracting(VenueOrder::expireMicros).containsExactly(at(5_000), at(5_000));
     }
@@ -239,7 +239,7 @@ class VenueExpiryTest {
     }
 
     private long rest(long untilMs) {
-        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, at(untilMs)));
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, at(untilMs)));
         a.reports(ChildState.WORKING, 0);
         return order;
     }

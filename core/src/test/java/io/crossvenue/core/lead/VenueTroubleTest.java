@@ -106,7 +106,7 @@ class VenueTroubleTest {
         (shard.order(order).children().get(sent).venue().equals("A") ? shard.a : shard.b)
                 .reports(FILLED, 60, ScriptedVenue.fill("x", 60));
 
-        assertThat(shard.order(order).filled()).isEqualTo(60);
+        assertThat(shard.order(order).filled()).isEqualTo(60_00);
         assertThat(shard.order(order).hold()).isNull();
     }
 

@@ -5,6 +5,7 @@ import static io.crossvenue.core.order.ChildState.PENDING;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -47,7 +48,7 @@ class CorrectionOrderingsTest {
         }
 
         Totals plus(int price, long more, long feeMicros) {
-            return new Totals(size + more, value + price * more, feesMicros + feeMicros);
+            return new Totals(size + more, value + Sizes.valueMicros(price, more), feesMicros + feeMicros);
         }
     }
 
@@ -55,17 +56,17 @@ class CorrectionOrderingsTest {
     private record Story(List<Command.Report> reports, Totals truth) {
         static Story of(List<Execution> fills, List<Fate> fates) {
             long filled = fills.stream().mapToLong(Execution::size).sum();
-            List<Command.Report> reports = new ArrayList<>(List.of(says(CANCELLED, filled)));
-            reports.add(says(CANCELLED, filled, fills.toArray(Execution[]::new)));
+            List<Command.Report> reports = new ArrayList<>(List.of(says(CANCELLED, Sizes.whole(filled))));
+            reports.add(says(CANCELLED, Sizes.whole(filled), fills.toArray(Execution[]::new)));
             Totals truth = Totals.NONE;
             long cumulative = 0;
             for (int i = 0; i < fills.size(); i++) {
                 Execution fill = fills.get(i);
                 cumulative += fill.size();
-                reports.add(says(WORKING, cumulative, fill));
+                reports.add(says(WORKING, Sizes.whole(cumulative), fill));
                 Execution last = fates.get(i) == Fate.STANDS ? fill : restated(fill, fates.get(i));
                 if (fates.get(i) != Fate.STANDS) {
-                    reports.add(says(PENDING, filled, last));
+                    reports.add(says(PENDING, Sizes.whole(filled), last));
                 }
                 truth = fates.get(i) == Fate.BUSTED ? truth : truth.plus(last.price(), last.size(), last.feeMicros());
             }
@@ -81,10 +82,10 @@ class CorrectionOrderingsTest {
                 List.of(given("mine", FIRST)),
                 List.of(given("b", SECOND), given("a", FIRST)),
                 List.of(given("e2", FIRST), given("e1", SECOND)),
-                List.of(new Execution("average", 4_400, 50, 860_001)),
-                List.of(new Execution("few", 4_500, 10, 180_000)),
-                List.of(new Execution("many", 4_000, 70, 1_200_000)),
-                List.of(new Execution("e1", 4_100, 45, 770_000), new Execution("more", 5_000, 7, 130_000)));
+                List.of(new Execution("average", 4_400, 50_00, 860_001)),
+                List.of(new Execution("few", 4_500, 10_00, 180_000)),
+                List.of(new Execution("many", 4_000, 70_00, 1_200_000)),
+                List.of(new Execution("e1", 4_100, 45_00, 770_000), new Execution("more", 5_000, 7_00, 130_000)));
     }
 
     @Test
@@ -93,7 +94,7 @@ class CorrectionOrderingsTest {
 
         hear(ledger, List.of(says(CANCELLED, 50, restated(SECOND, Fate.BUSTED))));
 
-        assertThat(Totals.of(order(ledger))).isEqualTo(new Totals(30, 120_000, 510_001));
+        assertThat(Totals.of(order(ledger))).isEqualTo(new Totals(30_00, 12_000_000, 510_001));
     }
 
     @ParameterizedTest
@@ -117,7 +118,8 @@ class CorrectionOrderingsTest {
                 fates.add(Fate.values()[random.nextInt(3)]);
                 if (n > 1 && random.nextBoolean()) {
                     String id = (random.nextBoolean() ? "e" : "mine") + n;
-                    given.add(new Execution(id, 4_000 + 100 * random.nextInt(3), 1 + random.nextInt(15), 60_000));
+                    given.add(new Execution(
+                            id, 4_000 + 100 * random.nextInt(3), Sizes.of(1 + random.nextInt(15)), 60_000));
                 }
             }
             Story story = Story.of(fills, fates);
@@ -126,7 +128,7 @@ class CorrectionOrderingsTest {
             Collections.shuffle(reports, random);
             Execution inTime = fills.get(0);
 
-            check(settled(given, says(WORKING, inTime.size(), inTime)), reports, story.truth());
+            check(settled(given, says(WORKING, Sizes.whole(inTime.size()), inTime)), reports, story.truth());
         }
     }
 
@@ -145,7 +147,7 @@ class CorrectionOrderingsTest {
 
     @Test
     void theVenueIsAskedUntilItHasPricedAllThatTheOperatorGave() {
-        Ledger ledger = settled(List.of(new Execution("mine", 4_500, 50, 0)));
+        Ledger ledger = settled(List.of(new Execution("mine", 4_500, 50_00, 0)));
 
         hear(ledger, List.of(says(CANCELLED, 50)));
         assertThat(ledger.followUps().strays()).containsKey(CHILD);
@@ -239,11 +241,11 @@ class CorrectionOrderingsTest {
     }
 
     private static Command.Report says(ChildState state, long filled, Execution... executions) {
-        return new Command.Report(1, CHILD, state, filled, List.of(executions), 0, "");
+        return new Command.Report(1, CHILD, state, Sizes.of(filled), List.of(executions), 0, "");
     }
 
     private static Execution venues(int number, int price, long size, long feeMicros) {
-        return new Execution("e" + number, price, size, feeMicros, number, LiquidityFlag.MAKER, null);
+        return new Execution("e" + number, price, Sizes.of(size), feeMicros, number, LiquidityFlag.MAKER, null);
     }
 
     private static Execution given(String execId, Execution fill) {

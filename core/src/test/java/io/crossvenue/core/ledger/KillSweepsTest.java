@@ -103,7 +103,7 @@ class KillSweepsTest {
         turn(Kill.DESK, false);
 
         assertThatThrownBy(() -> ledger.apply(LedgerTest.route(5_000, 60), 0)).hasMessageContaining("kill switch");
-        assertThatThrownBy(() -> ledger.apply(new Command.Amend(1, new Amendment("a", 5, 0), FRESH, "T"), 0))
+        assertThatThrownBy(() -> ledger.apply(new Command.Amend(1, new Amendment("a", 5_00, 0), FRESH, "T"), 0))
                 .hasMessageContaining("being cancelled");
     }
 
@@ -167,7 +167,7 @@ class KillSweepsTest {
     }
 
     private void submit(String trader, int orders) {
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTC, 0);
         for (int i = 0; i < orders; i++) {
             ledger.apply(
                     new Command.Submit(new OrderKey(trader, "C", "o" + ledger.version()), terms, FRESH, Arrival.UNSEEN),

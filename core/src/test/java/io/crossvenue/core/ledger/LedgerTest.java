@@ -11,6 +11,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -41,7 +42,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LedgerTest {
     private static final Listing ON_A = new Listing("A", "C", Outcome.YES);
     private static final OrderKey KEY = new OrderKey("T", "C", "1");
-    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTC, 0);
 
     static Ledger withOneOrder() {
         Ledger ledger = new Ledger(new OrderIds("X", 0), order -> {});
@@ -66,11 +67,11 @@ class LedgerTest {
     }
 
     static Command route(int price, long size) {
-        return new Command.Route(1, new Intent(ON_A, price, size, true, 0));
+        return new Command.Route(1, new Intent(ON_A, price, Sizes.of(size), true, 0));
     }
 
     private static Command report(ChildState state, long filled, List<Execution> fills) {
-        return new Command.Report(1, "X001-1", state, filled, fills, 0, "");
+        return new Command.Report(1, "X001-1", state, Sizes.of(filled), fills, 0, "");
     }
 
     @Test
@@ -116,8 +117,8 @@ class LedgerTest {
         Ledger ledger = withOneOrder();
         ledger.apply(route(5_000, 60), 0);
 
-        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1, 30_000))), 0);
-        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(1);
+        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1_00, 30_000))), 0);
+        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(1_00);
         assertThatThrownBy(() -> ledger.apply(route(5_000, 40), 0)).hasMessageContaining("stopped");
         ledger.apply(
                 new DeskCommand.Revise(
@@ -132,7 +133,7 @@ class LedgerTest {
         Ledger ledger = withOneOrder();
         DeskChange resume = new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, "A"), false);
         ledger.apply(route(5_000, 60), 0);
-        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1, 30_000))), 200);
+        ledger.apply(report(ChildState.WORKING, 1, List.of(new Execution("x", 5_000, 1_00, 30_000))), 200);
 
         ledger.apply(new DeskCommand.Revise(new Revision(2, 0, "ops", 300, resume).with(ChangeDate.at(100))), 300);
         assertThat(ledger.mayRouteTo("A")).isFalse();
@@ -144,7 +145,7 @@ class LedgerTest {
     @Test
     void anIntentMustHaveADeadlineExactlyIfItsVenueKeepsOne() {
         Ledger ledger = withOneOrder();
-        Command withDeadline = new Command.Route(1, new Intent(ON_A, 5_000, 60, true, 1_000));
+        Command withDeadline = new Command.Route(1, new Intent(ON_A, 5_000, 60_00, true, 1_000));
         assertThatThrownBy(() -> ledger.apply(withDeadline, 0)).hasMessageContaining("finality");
 
         VenueTerms changed = new VenueTerms("A", Finality.DEADLINE, 100, 100, 0, Fees.KALSHI);
@@ -160,24 +161,24 @@ class LedgerTest {
     void anAcknowledgedChildCannotBeGivenUp(ChildState givenUp) {
         Ledger ledger = afterReports(report(ChildState.WORKING, 0, List.of()), report(givenUp, 0, List.of()));
 
-        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40);
+        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40_00);
     }
 
     @Test
     void aLostChildThatItsVenueHasAfterAllIsReservedAgain() {
         Ledger ledger = afterReports(report(ChildState.LOST, 0, List.of()), report(ChildState.WORKING, 0, List.of()));
 
-        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40);
+        assertThat(ledger.orders().byNumber(1).free()).isEqualTo(40_00);
         assertThat(ledger.quarantine("A")).contains("reported it live");
     }
 
     @Test
     void eachWayOfContradictingItselfQuarantinesAVenueAndLosesNoFill() {
-        Command ten = report(ChildState.WORKING, 10, List.of(new Execution("x", 5_000, 10, 0)));
+        Command ten = report(ChildState.WORKING, 10, List.of(new Execution("x", 5_000, 10_00, 0)));
         Command cancelledEmpty = report(ChildState.CANCELLED, 0, List.of());
 
         assertQuarantined(
-                "in two ways", ten, report(ChildState.WORKING, 10, List.of(new Execution("x", 4_900, 10, 0))));
+                "in two ways", ten, report(ChildState.WORKING, 10, List.of(new Execution("x", 4_900, 10_00, 0))));
         assertQuarantined("after it had ended", cancelledEmpty, ten);
         assertQuarantined("ended it with 0 filled", ten, cancelledEmpty);
         assertQuarantined("called it filled at 10 of 60", ten, report(ChildState.FILLED, 10, List.of()));
@@ -187,7 +188,7 @@ class LedgerTest {
         Ledger ledger = afterReports(reports);
         assertThat(ledger.quarantine("A")).contains(why);
         assertThat(ledger.alerts()).hasSize(1);
-        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(10);
+        assertThat(ledger.orders().byNumber(1).filled()).isEqualTo(10_00);
     }
 
     /** The reports are of a child of 60. */
@@ -204,15 +205,21 @@ class LedgerTest {
         List<Command> reports = new ArrayList<>(List.of(report(ChildState.WORKING, 0, List.of())));
         List<Execution> fills = new ArrayList<>();
         long filled = 0;
-        while (filled < 100 && random.nextInt(5) > 0) {
-            Execution fill = new Execution("x" + filled, 5_000, 1 + random.nextInt(100 - (int) filled), 10_000);
+        while (filled < 100_00 && random.nextInt(5) > 0) {
+            Execution fill = new Execution(
+                    "x" + Sizes.text(filled),
+                    5_000,
+                    Sizes.of(1 + random.nextInt(100 - (int) Sizes.whole(filled))),
+                    10_000);
             filled += fill.size();
             fills.add(fill);
-            ChildState state = filled == 100 ? ChildState.FILLED : ChildState.WORKING;
-            reports.add(report(state, filled, List.of(fill)));
-            reports.add(report(state, filled, List.copyOf(fills.subList(0, random.nextInt(fills.size() + 1)))));
+            ChildState state = filled == 100_00 ? ChildState.FILLED : ChildState.WORKING;
+            reports.add(report(state, Sizes.whole(filled), List.of(fill)));
+            reports.add(report(
+                    state, Sizes.whole(filled), List.copyOf(fills.subList(0, random.nextInt(fills.size() + 1)))));
         }
-        reports.add(report(filled == 100 ? ChildState.FILLED : ChildState.CANCELLED, filled, List.of()));
+        reports.add(
+                report(filled == 100_00 ? ChildState.FILLED : ChildState.CANCELLED, Sizes.whole(filled), List.of()));
         reports.addAll(List.copyOf(reports.subList(random.nextInt(reports.size()), reports.size())));
         Collections.shuffle(reports, random);
         Ledger ledger = withOneOrder();
@@ -220,12 +227,12 @@ class LedgerTest {
 
         for (Command report : reports) {
             ledger.apply(report, 0);
-            assertThat(ledger.orders().byNumber(1).free()).isLessThanOrEqualTo(100 - filled);
+            assertThat(ledger.orders().byNumber(1).free()).isLessThanOrEqualTo(100_00 - filled);
         }
 
         Order order = ledger.orders().byNumber(1);
         assertThat(order.filled()).isEqualTo(filled);
-        assertThat(order.free()).isEqualTo(100 - filled);
+        assertThat(order.free()).isEqualTo(100_00 - filled);
         assertThat(order.unsettledChildren()).isEmpty();
         assertThat(ledger.alerts()).isEmpty();
     }

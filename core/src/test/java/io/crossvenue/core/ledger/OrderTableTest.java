@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** The table against plain maps, through copies, snapshots and evictions. */
 class OrderTableTest {
-    private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 100, 5_200, TimeInForce.GTC, 0);
+    private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 100_00, 5_200, TimeInForce.GTC, 0);
 
     private final Random random = new Random(1);
     private final NavigableMap<Long, Order> plain = new TreeMap<>();
@@ -131,7 +131,7 @@ class OrderTableTest {
     @Test
     void aFinishedOrderMayBeLargerThanAnySlab() {
         List<Amendment> many = IntStream.range(0, 50_000)
-                .mapToObj(i -> new Amendment("a".repeat(50) + i, 5, 0))
+                .mapToObj(i -> new Amendment("a".repeat(50) + i, 5_00, 0))
                 .toList();
         for (List<Amendment> amendments : List.of(List.<Amendment>of(), many, List.<Amendment>of())) {
             put(order(++number, new OrderKey("ann", "C", "o" + number), amendments, Status.FILLED));
@@ -171,7 +171,7 @@ class OrderTableTest {
         put(order(
                 old.number(),
                 old.key(),
-                amends ? GrowingList.plus(old.amendments(), new Amendment("a" + version, 5, 0)) : old.amendments(),
+                amends ? GrowingList.plus(old.amendments(), new Amendment("a" + version, 5_00, 0)) : old.amendments(),
                 amends ? Status.PAUSED : Status.CANCELLED));
     }
 

@@ -3,6 +3,7 @@ package io.crossvenue.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.IdRange;
@@ -83,7 +84,8 @@ class SpentIdsTest {
     private Trimmed amend(int count, IntFunction<String> ids) {
         Command.Checked checked = new Command.Checked(0, Holding.NONE);
         for (int n = 1; n <= count; n++) {
-            ledger.apply(new Command.Amend(number, new Amendment(ids.apply(n), 50 + n % 2, 0), checked, "T"), 0);
+            ledger.apply(
+                    new Command.Amend(number, new Amendment(ids.apply(n), Sizes.of(50 + n % 2), 0), checked, "T"), 0);
             ledger.apply(new OrderEdit.EnactAmendment(number), 0);
             if (n % 200 == 0) {
                 ledger.apply(new OrderEdit.Trim(number, 1, 10), 0);

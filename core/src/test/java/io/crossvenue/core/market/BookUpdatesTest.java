@@ -3,6 +3,7 @@ package io.crossvenue.core.market;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -52,7 +53,7 @@ class BookUpdatesTest implements Book.Watcher {
                 offered = false;
                 levelChanged = false;
 
-                feed.level(book.key, venueSide == Side.BUY, venuePrice, size);
+                feed.level(book.key, venueSide == Side.BUY, venuePrice, Sizes.of(size));
                 plain.get(maker).compute(price, (same, old) -> size == 0 ? null : size);
 
                 assertThat(levels(book.side(maker)))
@@ -68,20 +69,20 @@ class BookUpdatesTest implements Book.Watcher {
     @Test
     void aBookKeepsEveryLevelAndIgnoresItsKeyOnceDropped() {
         Book book = feed.add(0, "C", new Listing("A", "C", Outcome.YES));
-        IntStream.rangeClosed(1, 9_999).forEach(price -> feed.level(0, true, price, 1));
-        feed.level(0, true, 5, 1);
+        IntStream.rangeClosed(1, 9_999).forEach(price -> feed.level(0, true, price, 1_00));
+        feed.level(0, true, 5, 1_00);
         Ladder bids = book.side(Side.BUY);
         assertThat(List.of(bids.depth(), bids.price(0), bids.price(9_998))).containsExactly(9_999, 9_999, 1);
         assertThat(levels(bids.copy(2))).isEqualTo(levels(bids).subList(0, 2));
 
         feed.drop(book);
-        feed.level(0, true, 5, 1);
+        feed.level(0, true, 5, 1_00);
         assertThat(bids.depth()).isZero();
     }
 
     private static List<Map.Entry<Integer, Long>> levels(Ladder ladder) {
         return IntStream.range(0, ladder.depth())
-                .mapToObj(rank -> Map.entry(ladder.price(rank), ladder.size(rank)))
+                .mapToObj(rank -> Map.entry(ladder.price(rank), Sizes.whole(ladder.size(rank))))
                 .toList();
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -33,7 +34,7 @@ class ClaimsTest {
                     case 1, 2 -> {
                         fast.release(owner);
                         plain.release(owner);
-                        fast.claim(owner, turn, side, price, size);
+                        fast.claim(owner, turn, side, price, Sizes.of(size));
                         fast.arrives(owner, now + 2, until + 2);
                         plain.add(new PlainClaims.Claim(owner, turn, side, price, size, now + 2, until + 2));
                     }
@@ -42,12 +43,12 @@ class ClaimsTest {
                         plain.add(PlainClaims.Claim.past(side, price, PlainClaims.ALL, when));
                     }
                     case 4 -> {
-                        fast.markTaken(side, price, size, when);
+                        fast.markTaken(side, price, Sizes.of(size), when);
                         plain.add(PlainClaims.Claim.past(side, price, size, when));
                     }
                     case 5, 6 -> book.feed().caughtUp(now);
                     default -> {
-                        fast.claim(owner, turn, side, price, size);
+                        fast.claim(owner, turn, side, price, Sizes.of(size));
                         plain.add(
                                 new PlainClaims.Claim(owner, turn, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
                     }
@@ -57,12 +58,12 @@ class ClaimsTest {
                 ClaimPriority asker = new ClaimPriority(random.nextInt(3), now - random.nextInt(10), false);
                 assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.any(side));
                 for (int level = 1; level <= 5; level++) {
-                    assertThat(fast.unclaimed(side, level, 60))
+                    assertThat(fast.unclaimed(side, level, 60_00))
                             .as("seed %d", seed)
-                            .isEqualTo(plain.unclaimed(null, side, level, 60));
-                    assertThat(fast.freeSizeAtMost(asker, side, level, 60, book.feed()))
+                            .isEqualTo(Sizes.of(plain.unclaimed(null, side, level, 60)));
+                    assertThat(fast.freeSizeAtMost(asker, side, level, 60_00, book.feed()))
                             .as("seed %d", seed)
-                            .isEqualTo(plain.unclaimed(asker, side, level, 60));
+                            .isEqualTo(Sizes.of(plain.unclaimed(asker, side, level, 60)));
                 }
             }
         }

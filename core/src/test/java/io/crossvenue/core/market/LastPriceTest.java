@@ -2,6 +2,7 @@ package io.crossvenue.core.market;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -34,7 +35,7 @@ class LastPriceTest {
     @Test
     void theDesksOwnChildIsNoMarket() {
         asks(10, 4_000);
-        book.rests(Side.SELL, 3_000, 10);
+        book.rests(Side.SELL, 3_000, 10_00);
         asks(10, 3_000);
         asks(0, 4_000);
         asks(0, 3_000);
@@ -63,7 +64,7 @@ class LastPriceTest {
 
     private void asks(long size, int... prices) {
         for (int price : prices) {
-            feed.level(0, false, price, size);
+            feed.level(0, false, price, Sizes.of(size));
         }
         feed.caughtUp(++now);
     }

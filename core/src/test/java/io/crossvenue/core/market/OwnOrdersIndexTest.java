@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -27,7 +28,7 @@ class OwnOrdersIndexTest {
                     String venue = random.nextInt(4) == 0 ? "B" : "A";
                     Side side = Fees.any(random, Side.values());
                     plain.add(new Own(step, "c" + step, venue, side, 1 + random.nextInt(8), random.nextBoolean()));
-                    fast.add(plain.get(plain.size() - 1), step);
+                    fast.add(plain.get(plain.size() - 1), Sizes.of(step));
                 } else {
                     Own gone = plain.remove(random.nextInt(plain.size()));
                     fast.remove(gone);
@@ -52,7 +53,7 @@ class OwnOrdersIndexTest {
 
         assertThat(book.inTheWay(taker, price)).flatMap(OwnLevel::children).isEqualTo(inTheWay);
         assertThat(book.meets(taker, price)).isEqualTo(!inTheWay.isEmpty());
-        assertThat(book.othersSize(taker.opposite(), price, 100_000)).isEqualTo(100_000 - ownSize);
+        assertThat(book.othersSize(taker.opposite(), price, 100_000_00)).isEqualTo(Sizes.of(100_000 - ownSize));
         assertThat(fast.uncrossedReach(taker)).isEqualTo(shortOf(taker, Own::resting));
         assertThat(book.takingReach(taker))
                 .isEqualTo(shortOf(taker, own -> own.resting() && own.venue().equals("A")));

@@ -35,7 +35,7 @@ class FeeScheduleTest {
     void aHundredContractsCostWhatVenuesPublish(long quadratic, Rounding rounding, int price, String dollars) {
         FeeSchedule fee = Fees.quadratic(quadratic, rounding);
 
-        assertThat(Dollars.moneyText(fee.feeMicros(fee.taker(), price, 100))).isEqualTo(dollars);
+        assertThat(Dollars.moneyText(fee.feeMicros(fee.taker(), price, 100_00))).isEqualTo(dollars);
     }
 
     @Property(seed = "1", tries = 3_000)

@@ -2,13 +2,14 @@ package io.crossvenue.core.order;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ChildListTest {
-    private static final Intent INTENT = new Intent(new Listing("A", "C", Outcome.YES), 5_000, 10, true, 0);
+    private static final Intent INTENT = new Intent(new Listing("A", "C", Outcome.YES), 5_000, 10_00, true, 0);
 
     private static final List<ChildState> STATES = List.of(ChildState.values());
 
@@ -22,8 +23,17 @@ class ChildListTest {
             List<Child> plainBefore = List.copyOf(plain);
             int place = random.nextInt(5) == 0 ? plain.size() : random.nextInt(plain.size() + 1);
             ChildState state = STATES.get(random.nextInt(STATES.size()));
-            Child child =
-                    new Child("X-" + (place + 1), INTENT, state, random.nextInt(3), random.nextInt(9), 0, 0, 0, 0, "");
+            Child child = new Child(
+                    "X-" + (place + 1),
+                    INTENT,
+                    state,
+                    Sizes.of(random.nextInt(3)),
+                    Sizes.of(random.nextInt(9)),
+                    0,
+                    0,
+                    0,
+                    0,
+                    "");
             quick = ChildList.with(step % 100 == 0 ? ChildList.of(plainBefore) : quick, child);
             if (place == plain.size()) {
                 plain.add(child);

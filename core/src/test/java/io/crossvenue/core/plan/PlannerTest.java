@@ -17,6 +17,7 @@ import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -87,7 +88,12 @@ class PlannerTest {
             Side side = Fees.any(random, Side.values());
             int limit = middle + (int) side.cost(100L * random.nextInt(2) - 200 + random.nextInt(2));
             Terms terms = new Terms(
-                    side, Fees.any(random, Outcome.values()), 1 + random.nextInt(120), limit, TimeInForce.IOC, 0);
+                    side,
+                    Fees.any(random, Outcome.values()),
+                    Sizes.of(1 + random.nextInt(120)),
+                    limit,
+                    TimeInForce.IOC,
+                    0);
             met.addAll(compareWithEverySplit(random, venues, terms, middle, random.nextBoolean() ? 20 : 100));
         }
 
@@ -101,7 +107,7 @@ class PlannerTest {
         TOO_MANY;
 
         static Bite of(long room, long needed) {
-            return room >= 16 ? LARGE : needed <= 32 * room ? SMALL : TOO_MANY;
+            return room >= 16_00 ? LARGE : needed <= 32 * room ? SMALL : TOO_MANY;
         }
     }
 
@@ -132,20 +138,22 @@ class PlannerTest {
                 int price = middle + (int) terms.side().cost(100L * step);
                 int size = random.nextInt(levelMax + 1);
                 int own = terms.outcome().price(price, listed);
-                market.feed(venue.name()).level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, size);
+                market.feed(venue.name())
+                        .level(0, terms.outcome().side(terms.side(), listed) == Side.SELL, own, Sizes.of(size));
                 long taken = costOfFirst.size() - 1L;
-                long through = Math.min(terms.size(), taken + size);
-                long largest =
-                        safe && through > taken ? largestSafe(venue, listings.get(v), terms, price, false, 1) : through;
-                if (largest <= taken && largest < through) {
+                long through = Math.min(terms.size(), Sizes.of(taken) + Sizes.of(size));
+                long largest = safe && through > Sizes.of(taken)
+                        ? largestSafe(venue, listings.get(v), terms, price, false, 1)
+                        : through;
+                if (largest <= Sizes.of(taken) && largest < through) {
                     safe = false;
                 } else if (largest < through) {
-                    Bite bite = Bite.of(largest - taken, through - taken);
+                    Bite bite = Bite.of(largest - Sizes.of(taken), through - Sizes.of(taken));
                     met.add(bite);
                     safe = bite != Bite.TOO_MANY;
                     through = largest;
                 }
-                while (safe && costOfFirst.size() <= through) {
+                while (safe && Sizes.of(costOfFirst.size()) <= through) {
                     costOfFirst.add(costOfFirst.get(costOfFirst.size() - 1)
                             + terms.side().cost(100L * price)
                             + venue.fee().expectedMicros(venue.fee().taker(), own));
@@ -165,13 +173,14 @@ class PlannerTest {
         List<Offer> legs = Planner.split(offers, terms.side(), terms.size());
 
         long size = Math.min(
-                terms.size(), costs.stream().mapToInt(each -> each.size() - 1).sum());
+                terms.size(),
+                Sizes.of(costs.stream().mapToInt(each -> each.size() - 1).sum()));
         assertThat(legs.stream().mapToLong(Offer::size).sum()).isEqualTo(size);
         assertThat(legs.stream()
                         .flatMap(leg -> leg.levels().stream())
-                        .mapToLong(level -> terms.side().cost(level.netMicros()) * level.size())
+                        .mapToLong(level -> Sizes.totalMicros(terms.side().cost(level.netMicros()), level.size()))
                         .sum())
-                .isEqualTo(cheapest(costs, (int) size));
+                .isEqualTo(cheapest(costs, (int) Sizes.whole(size)));
         assertThat(legs.stream().map(Offer::venue)).doesNotHaveDuplicates();
         return met;
     }
@@ -190,19 +199,26 @@ class PlannerTest {
     private static long largestSafe(
             VenueTerms venue, Listing listing, Terms terms, int price, boolean resting, int apart) {
         FeeSchedule fee = venue.fee();
-        for (long piece = 1; piece <= terms.size(); piece++) {
+        for (long piece = 1; Sizes.of(piece) <= terms.size(); piece++) {
             for (int step = 0; step * apart < 1_500; step++) {
                 int at = price - (int) terms.side().cost((long) step * apart);
                 int own = terms.outcome().price(at, listing.outcome());
                 boolean breaks = at > 0
                         && at < Dollars.ONE
-                        && (terms.surplusMicros(at, piece, Fees.plainFee(fee, fee.taker(), own, piece)) < 0
+                        && (terms.surplusMicros(
+                                                at,
+                                                Sizes.of(piece),
+                                                Fees.plainFee(fee, fee.taker(), own, Sizes.of(piece)))
+                                        < 0
                                 || (resting
                                         && step == 0
-                                        && terms.surplusMicros(at, piece, Fees.plainFee(fee, fee.maker(), own, piece))
+                                        && terms.surplusMicros(
+                                                        at,
+                                                        Sizes.of(piece),
+                                                        Fees.plainFee(fee, fee.maker(), own, Sizes.of(piece)))
                                                 < 0));
                 if (breaks) {
-                    return piece - 1;
+                    return Sizes.of(piece - 1);
                 }
             }
         }
@@ -216,6 +232,6 @@ class PlannerTest {
     private static Terms terms(Random random, int near, int size) {
         Side side = Fees.any(random, Side.values());
         int limit = near + (int) side.cost(random.nextInt(300));
-        return new Terms(side, Fees.any(random, Outcome.values()), size, limit, TimeInForce.IOC, 0);
+        return new Terms(side, Fees.any(random, Outcome.values()), Sizes.of(size), limit, TimeInForce.IOC, 0);
     }
 }

@@ -2,6 +2,7 @@ package io.crossvenue.lab.client;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.lab.scenario.Scenario;
@@ -66,7 +67,7 @@ public final class ClientRecord {
                 .key(order)
                 .word("side", terms.side())
                 .text("contract", order.contract())
-                .value("size", terms.size())
+                .value("size", Sizes.whole(terms.size()))
                 .text("limit", Dollars.priceText(terms.limit()))
                 .word("timeInForce", terms.timeInForce())
                 .flag("timed", order.timed())

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.client;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Traded;
@@ -31,7 +32,8 @@ public record OrderUpdate(
         /** From the figures that the HTTP API gives. */
         public static Money of(Side side, Traded totals) {
             return new Money(
-                    totals.averageNetMicros() * totals.size() - side.cost(totals.feesMicros()), totals.feesMicros());
+                    Sizes.totalMicros(totals.averageNetMicros(), totals.size()) - side.cost(totals.feesMicros()),
+                    totals.feesMicros());
         }
     }
 

@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.Codes;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixConnection;
@@ -145,7 +146,7 @@ final class FixLine implements TraderLine, FixConnection.Listener {
     private FixWriter describe(FixWriter out, PlannedOrder order) {
         return out.text(Tag.SYMBOL, order.contract())
                 .character(Tag.SIDE, Codes.of(order.terms().side()))
-                .number(Tag.ORDER_QTY, order.terms().size())
+                .text(Tag.ORDER_QTY, Sizes.text(order.terms().size()))
                 .micros(Tag.TRANSACT_TIME, loop.wallMicros());
     }
 

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
@@ -40,7 +41,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             json.writeStringField("clientOrderId", order.clientOrderId());
             json.writeStringField("contract", order.contract());
             json.writeStringField("side", terms.side().name().toLowerCase(Locale.ROOT));
-            json.writeNumberField("size", terms.size());
+            json.writeNumberField("size", Sizes.decimal(terms.size()));
             json.writeStringField("limit", Dollars.priceText(terms.limit()));
             json.writeStringField("timeInForce", terms.timeInForce().name().toLowerCase(Locale.ROOT));
             if (terms.expireAtMicros() != 0) {
@@ -97,7 +98,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                         clientOrderId,
                         orderId,
                         Status.valueOf(status.toUpperCase(Locale.ROOT)),
-                        paid.size(),
+                        Sizes.whole(paid.size()),
                         corrected,
                         OrderUpdate.Money.of(side, paid),
                         OrderUpdate.Money.of(side, traded));
@@ -115,7 +116,8 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
 
     private static Traded withFigure(Traded totals, String key, JsonParser json) throws IOException {
         return switch (key) {
-            case "filled", "size" -> new Traded(json.getLongValue(), totals.feesMicros(), totals.averageNetMicros());
+            case "filled", "size" ->
+                new Traded(Sizes.of(json.getDecimalValue()), totals.feesMicros(), totals.averageNetMicros());
             case "fees" -> new Traded(totals.size(), micros(json), totals.averageNetMicros());
             case "averageNetPrice" -> new Traded(totals.size(), totals.feesMicros(), micros(json));
             default -> totals;

@@ -21,6 +21,11 @@ public abstract class ForwardingAdapter implements VenueAdapter {
     }
 
     @Override
+    public long sizeStepHundredths() {
+        return real.sizeStepHundredths();
+    }
+
+    @Override
     public Guarantees guarantees() {
         return real.guarantees();
     }

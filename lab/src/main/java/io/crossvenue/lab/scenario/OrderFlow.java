@@ -1,5 +1,6 @@
 package io.crossvenue.lab.scenario;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import java.math.BigDecimal;
@@ -81,8 +82,8 @@ public record OrderFlow(
     public record Size(double median, double p99) {
         public Size {
             p99 = p99 == 0 ? median : p99;
-            Bounds.within("median", median, 1, Terms.SIZE_MAX);
-            Bounds.within("p99", p99, median, Terms.SIZE_MAX);
+            Bounds.within("median", median, 1, Sizes.approximate(Terms.SIZE_MAX));
+            Bounds.within("p99", p99, median, Sizes.approximate(Terms.SIZE_MAX));
         }
     }
 }

@@ -30,7 +30,8 @@ public final class PublishedTerms {
                 null,
                 null,
                 null,
-                null);
+                null,
+                venue.sizeStep());
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

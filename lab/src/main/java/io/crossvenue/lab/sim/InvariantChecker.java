@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
@@ -275,8 +276,8 @@ final class InvariantChecker {
         if (order.filled() > order.terms().size()) {
             violations.add(
                     "amendment-broken",
-                    order.id() + " filled " + order.filled() + " of "
-                            + order.terms().size());
+                    order.id() + " filled " + Sizes.text(order.filled()) + " of "
+                            + Sizes.text(order.terms().size()));
         }
         if (before == null || before.amending() != null || before.amendmentCount() != order.amendmentCount()) {
             return;

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -19,12 +20,16 @@ final class MoneyCheck {
     private final SimVenues venues;
     private final long dueMicros;
 
-    private record Totals(long size, long value, long feesMicros) {
+    private record Totals(long hundredths, long valueMicros, long feesMicros) {
         static Totals of(Stream<Execution> fills) {
-            return fills.map(fill -> new Totals(fill.size(), fill.price() * fill.size(), fill.feeMicros()))
+            return fills.map(fill ->
+                            new Totals(fill.size(), Sizes.valueMicros(fill.price(), fill.size()), fill.feeMicros()))
                     .reduce(
                             new Totals(0, 0, 0),
-                            (a, b) -> new Totals(a.size + b.size, a.value + b.value, a.feesMicros + b.feesMicros));
+                            (a, b) -> new Totals(
+                                    a.hundredths + b.hundredths,
+                                    a.valueMicros + b.valueMicros,
+                                    a.feesMicros + b.feesMicros));
         }
     }
 

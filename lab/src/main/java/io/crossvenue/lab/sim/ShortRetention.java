@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Outcome;
@@ -94,7 +95,7 @@ final class ShortRetention {
     }
 
     private void enter(OrderKey key) {
-        Terms plain = new Terms(Side.BUY, Outcome.YES, 10, 9_900, TimeInForce.IOC, 0);
+        Terms plain = new Terms(Side.BUY, Outcome.YES, Sizes.of(10), 9_900, TimeInForce.IOC, 0);
         long sentMicros = world.wallMicros();
         Terms terms = plain.with(plain.options().withEnterByMicros(sentMicros + ENTER_WITHIN_MICROS));
         submit(

@@ -90,7 +90,7 @@ final class SimVenues {
                     return new Execution(
                             trade.execId(),
                             listed.price(trade.price(), order.terms().outcome()),
-                            trade.size() / 100,
+                            trade.size(),
                             trade.feeMicros(),
                             trade.atMicros(),
                             LiquidityFlag.UNKNOWN,

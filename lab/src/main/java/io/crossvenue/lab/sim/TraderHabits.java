@@ -1,6 +1,7 @@
 package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -129,7 +130,7 @@ final class TraderHabits implements FrontDialer.Habits {
                 order.key().clientOrderId(),
                 order.id(),
                 reduced ? Status.CANCELLED : order.status(),
-                order.filled(),
+                Sizes.whole(order.filled()),
                 corrected(order),
                 inYes(order, new Traded(order.filled(), order.feesMicros(), order.averageNetMicros())),
                 inYes(order, order.traded()));
@@ -146,7 +147,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private static OrderUpdate.Corrected corrected(Order order) {
         OrderUpdate.Corrected all = OrderUpdate.Corrected.NOTHING;
         for (Correction each : order.corrections()) {
-            all = all.plus(each.id(), each.sizeChange());
+            all = all.plus(each.id(), Sizes.whole(each.sizeChange()));
         }
         return order.children().stream().anyMatch(Child::settledByHand) ? all.settledByHand() : all;
     }
@@ -195,7 +196,7 @@ final class TraderHabits implements FrontDialer.Habits {
 
     private void amendLater(Order order, String id) {
         Terms most = order.submitted();
-        long size = random.nextBoolean() ? most.size() : random.nextLong(most.size()) + 1;
+        long size = random.nextBoolean() ? most.size() : Sizes.of(random.nextLong(Sizes.whole(most.size())) + 1);
         long limit = most.limit() - most.side().cost(random.nextInt(4) * (long) CENT);
         Amendment amendment = new Amendment(id, size, (int) Math.max(CENT, Math.min(99 * CENT, limit)));
         soon(channel -> channel.call(

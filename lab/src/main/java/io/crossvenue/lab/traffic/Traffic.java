@@ -1,5 +1,6 @@
 package io.crossvenue.lab.traffic;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -91,7 +92,8 @@ public final class Traffic {
     }
 
     static long size(OrderFlow flow, RandomGenerator random) {
-        return LogNormal.withP99(flow.size().median(), flow.size().p99()).sampleSize(random, Terms.SIZE_MAX);
+        return Sizes.of(LogNormal.withP99(flow.size().median(), flow.size().p99())
+                .sampleSize(random, Sizes.whole(Terms.SIZE_MAX)));
     }
 
     /** Always draws twice, so that changing a share leaves every other order as it was. */

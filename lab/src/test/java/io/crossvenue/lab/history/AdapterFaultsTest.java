@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Note;
@@ -56,7 +57,7 @@ class AdapterFaultsTest {
                 .anyMatch(text -> text.startsWith("alder") && text.contains("a mistake at " + step));
         assertThat(routers.liveAtVenue()).isZero();
         assertThat(routers.trade("afterwards", 100).children())
-                .allMatch(child -> child.venue().equals("alder") && child.filled() == 100);
+                .allMatch(child -> child.venue().equals("alder") && child.filled() == 100_00);
     }
 
     @ParameterizedTest
@@ -64,7 +65,7 @@ class AdapterFaultsTest {
     void aVenueIsQuarantinedIfEvenItsAnswerHasImpossibleFigures(boolean answersToo) {
         adapters.get(routers.leader().id).reportsAs = report ->
                 report instanceof VenueReport.Found found && (answersToo || found.queryId() == 0)
-                        ? found.with(100, List.of(new Execution("x", 5_000, 100, 101 * Execution.FEE_MAX_MICROS)))
+                        ? found.with(100_00, List.of(new Execution("x", 5_000, 100_00, 101 * Execution.FEE_MAX_MICROS)))
                         : report;
 
         routers.ask(front -> front.submit(Routers.key("first"), Routers.buy(100)));
@@ -91,7 +92,7 @@ class AdapterFaultsTest {
     @Test
     void aCorrectionThatWasListedImpossiblyIsBookedOnceTheVenueListsItRightly() {
         FaultyAdapter adapter = spoilsABust();
-        assertThat(routers.order("first").netFilled()).isEqualTo(100);
+        assertThat(routers.order("first").netFilled()).isEqualTo(100_00);
 
         adapter.reportsAs = UnaryOperator.identity();
         routers.runFor(5_000);
@@ -118,7 +119,13 @@ class AdapterFaultsTest {
     @CsvSource({"-1, 100", "0, -1"})
     void aChildThatIsListedWithAnImpossibleSizeQuarantinesItsVenueWhichStillTakesCancels(long filled, long size) {
         adapters.get(routers.leader().id).listsAs = child -> new ListedChild(
-                child.childId(), child.symbol(), child.side(), child.open(), child.cancelledOnRequest(), filled, size);
+                child.childId(),
+                child.symbol(),
+                child.side(),
+                child.open(),
+                child.cancelledOnRequest(),
+                Sizes.of(filled),
+                Sizes.of(size));
         for (int i = 0; i < 3; i++) {
             OrderKey key = Routers.key("resting" + i);
             Terms terms = Routers.RESTING.with(Routers.RESTING.options().withVenues(List.of("alder")));
@@ -146,7 +153,7 @@ class AdapterFaultsTest {
         String child = routers.trade("first", 100).children().get(0).id();
         adapter.reportsAs = report ->
                 report instanceof VenueReport.Found found && found.childId().equals(child)
-                        ? found.with(-1, found.executions())
+                        ? found.with(-1_00, found.executions())
                         : report;
         routers.runFor(20_000);
         return adapter;

@@ -45,7 +45,7 @@ class BadRequestsTest {
     /** No parser makes such terms. They stand for any request that trips a bug in the leader. */
     @Test
     void aCallThatFailsOnTheLeaderGetsAnErrorAndIsTriedOnce() {
-        Terms broken = new Terms(null, null, 1, 5_000, TimeInForce.IOC, 0);
+        Terms broken = new Terms(null, null, 1_00, 5_000, TimeInForce.IOC, 0);
         long term = routers.leader().status().term();
 
         assertThat(routers.refusal(routers.follower().send(front -> front.submit(Routers.key("a"), broken))))
@@ -60,6 +60,6 @@ class BadRequestsTest {
 
     private void assertAllTrade() {
         assertThat(routers.nodes).allMatch(node -> node.host.alive());
-        assertThat(routers.trade("good", 5).filled()).isEqualTo(5);
+        assertThat(routers.trade("good", 5).filled()).isEqualTo(5_00);
     }
 }

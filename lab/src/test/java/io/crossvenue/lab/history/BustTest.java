@@ -34,7 +34,7 @@ class BustTest {
         routers.runFor(8_000);
 
         Order busted = routers.order("o");
-        assertThat(busted.corrections()).extracting(Correction::sizeChange).containsExactly(-40L);
+        assertThat(busted.corrections()).extracting(Correction::sizeChange).containsExactly(-40_00L);
         assertThat(busted)
                 .usingRecursiveComparison()
                 .ignoringFields("corrections", "end", "version", "updatedAtMicros")
@@ -98,7 +98,7 @@ class BustTest {
         Routers routers = Routers.trading(1);
         tradeWith(routers, BUSTS);
         routers.runFor(1_200);
-        assertThat(routers.order("o").netFilled()).isEqualTo(40);
+        assertThat(routers.order("o").netFilled()).isEqualTo(40_00);
         List<FolderBackup> archives = routers.nodes.stream()
                 .map(node -> FolderBackup.of(node, Path.of("/data/shard-0/archive")))
                 .toList();

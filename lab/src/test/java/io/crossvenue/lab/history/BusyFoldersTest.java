@@ -13,6 +13,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.money.FeeParts;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.FixOrigin;
@@ -86,7 +87,7 @@ class BusyFoldersTest extends ReleasedFolders {
                         .isFalse();
             }
             Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
-            assertThat(desk.contract("C1").termsOn("alder").minSize()).isEqualTo(5);
+            assertThat(desk.contract("C1").termsOn("alder").minSize()).isEqualTo(5_00);
             HALVES.forEach(half -> checkFix(routers, half));
             checkHolding(routers, orders);
         }
@@ -110,10 +111,10 @@ class BusyFoldersTest extends ReleasedFolders {
                         : order.netFilled()
                                 + (order.isFinal() ? 0 : order.terms().size() - order.filled()))
                 .sum();
-        long room = 20_000 - taken;
-        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("too much"), buy(room + 1))))
+        long room = 20_000_00 - taken;
+        assertThatThrownBy(() -> routers.ask(front -> front.submit(key("too much"), buy(Sizes.whole(room) + 1))))
                 .hasMessageContaining("position");
-        assertThat(routers.ask(front -> front.submit(key("just enough"), buy(room)))
+        assertThat(routers.ask(front -> front.submit(key("just enough"), buy(Sizes.whole(room))))
                         .changed())
                 .isTrue();
     }
@@ -138,7 +139,7 @@ class BusyFoldersTest extends ReleasedFolders {
 
     private static void work(Routers routers, String half) {
         Random random = new Random(half.hashCode());
-        Contract lots = new Contract("C1", "", List.of()).withTerms("alder", ListingTerms.of(0, 5, FeeParts.NONE));
+        Contract lots = new Contract("C1", "", List.of()).withTerms("alder", ListingTerms.of(0, 5_00, FeeParts.NONE));
         routers.ask(front -> front.change("operator", new DeskChange.PutContracts(List.of(lots))));
         Faults faults = Faults.NONE
                 .with(Fault.BUST, 0.15)
@@ -154,7 +155,7 @@ class BusyFoldersTest extends ReleasedFolders {
             Terms terms = new Terms(
                     random.nextBoolean() ? Side.BUY : Side.SELL,
                     random.nextInt(4) == 0 ? Outcome.NO : Outcome.YES,
-                    5 + random.nextInt(200),
+                    Sizes.of(5 + random.nextInt(200)),
                     4_500 + 100 * random.nextInt(11),
                     random.nextBoolean() ? TimeInForce.IOC : TimeInForce.GTC,
                     0);
@@ -162,7 +163,9 @@ class BusyFoldersTest extends ReleasedFolders {
             routers.runFor(100);
             OrderRef ref = new OrderRef.ByKey(key);
             Amendment amendment = new Amendment(
-                    key.clientOrderId() + "a", 5 + random.nextInt(200), random.nextBoolean() ? 0 : terms.limit() - 100);
+                    key.clientOrderId() + "a",
+                    Sizes.of(5 + random.nextInt(200)),
+                    random.nextBoolean() ? 0 : terms.limit() - 100);
             if (n % 2 == 0) {
                 attempt(routers, front -> front.amend(Routers.ANN, ref, amendment));
                 routers.runFor(100);
@@ -189,12 +192,12 @@ class BusyFoldersTest extends ReleasedFolders {
     private static void reduceAndSettle(Routers routers, String half) {
         routers.rest(half + "-reduced");
         routers.ask(front -> front.amend(
-                Routers.ANN, new OrderRef.ByKey(key(half + "-reduced")), new Amendment(half + "-less", 37, 0)));
+                Routers.ANN, new OrderRef.ByKey(key(half + "-reduced")), new Amendment(half + "-less", 37_00, 0)));
         routers.runFor(200);
         String child = routers.rest(half + "-settled").children().get(0).id();
         routers.play(new VenueEvent.Cut(6.0));
         routers.ask(front ->
-                front.settleByHand("ops", child, List.of(new Execution("mine", 3_900, 60, 0)), "by phone", false));
+                front.settleByHand("ops", child, List.of(new Execution("mine", 3_900, 60_00, 0)), "by phone", false));
         routers.runFor(15_000);
     }
 
@@ -282,6 +285,6 @@ class BusyFoldersTest extends ReleasedFolders {
     }
 
     private static String size(long size) {
-        return Long.toString(size);
+        return Sizes.text(size);
     }
 }

@@ -29,7 +29,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Safety rule 8: traders are told only what is committed, by a leader that has shown that it still leads. */
 class CommittedAnswersTest {
-    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0);
 
     private final Routers routers = Routers.trading(1);
     private final Routers.Node leader = routers.leader();
@@ -101,7 +101,7 @@ class CommittedAnswersTest {
 
         routers.world.healAll();
         routers.awaitReady();
-        assertThat(routers.order("sent").filled()).isEqualTo(100);
+        assertThat(routers.order("sent").filled()).isEqualTo(100_00);
         assertThat(routers.refusal(leader.send(front -> front.order(ANN, ref("unsent")))))
                 .isEqualTo(Kind.NOT_FOUND);
     }
@@ -110,8 +110,8 @@ class CommittedAnswersTest {
     @EnumSource
     void aRepeatIsRecognisedBeforeAnythingThatWouldRefuseANewOrder(Obstacle obstacle) {
         long lifeMicros = obstacle == Obstacle.EXPIRY ? 100_000 : 60_000_000;
-        Terms terms =
-                new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, routers.world.wallMicros() + lifeMicros);
+        Terms terms = new Terms(
+                Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, routers.world.wallMicros() + lifeMicros);
         String id = routers.ask(front -> front.submit(key("a"), terms)).order().id();
 
         switch (obstacle) {

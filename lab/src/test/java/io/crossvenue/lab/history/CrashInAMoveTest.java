@@ -43,7 +43,7 @@ class CrashInAMoveTest {
         routers.await(() -> !placement().isMoving());
         List<Integer> dead = placement().replicasOf(0).subList(3, 5);
         dead.forEach(router -> routers.nodes.get(router).machine.powerOff());
-        assertThat(routers.trade("with three", 1).filled()).isOne();
+        assertThat(routers.trade("with three", 1).filled()).isEqualTo(1_00);
 
         dead.forEach(router -> change(now -> PlacementPlanner.retire(now, router)));
         routers.runFor(PATIENCE.toMillis());

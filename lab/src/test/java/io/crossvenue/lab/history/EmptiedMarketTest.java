@@ -22,9 +22,9 @@ class EmptiedMarketTest {
     @Test
     void theLimitOnDistanceOutlastsARestart() {
         routers.ask(front -> front.change("ops", new DeskChange.SetLimits("", new Limits(0, 0, 500, 0, 0, 0))));
-        Terms near = new Terms(Side.BUY, Outcome.YES, 10, 5_000, TimeInForce.IOC, 0);
+        Terms near = new Terms(Side.BUY, Outcome.YES, 10_00, 5_000, TimeInForce.IOC, 0);
         routers.ask(front -> front.submit(key("near"), near));
-        routers.await(() -> routers.order("near").filled() == 10);
+        routers.await(() -> routers.order("near").filled() == 10_00);
         routers.venue.loop().execute(() -> routers.venue.setBook("C0", new OtherOrders(List.of(), List.of())));
         routers.runFor(1_000);
         assertThat(routers.refusal(bidFar("before"))).isEqualTo(Refusal.Kind.NOT_ALLOWED);
@@ -39,7 +39,7 @@ class EmptiedMarketTest {
     }
 
     private CompletableFuture<?> bidFar(String id) {
-        Terms far = new Terms(Side.BUY, Outcome.YES, 10, 9_800, TimeInForce.GTC, 0);
+        Terms far = new Terms(Side.BUY, Outcome.YES, 10_00, 9_800, TimeInForce.GTC, 0);
         return routers.leader().send(front -> front.submit(key(id), far));
     }
 }

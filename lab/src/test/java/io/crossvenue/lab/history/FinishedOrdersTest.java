@@ -10,6 +10,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderOptions;
@@ -515,10 +516,10 @@ class FinishedOrdersTest {
         Collections.reverse(oldestFirst);
         assertThat(oldestFirst).isEqualTo(traded);
 
-        Limits full =
-                new Limits(0, 0, 0, traded.stream().mapToLong(Order::filled).sum() + 1, 0, 0);
+        Limits full = new Limits(
+                0, 0, 0, Sizes.whole(traded.stream().mapToLong(Order::filled).sum()) + 1, 0, 0);
         routers.ask(front -> front.change("risk", new DeskChange.SetLimits(ANN.name(), full)));
         assertThatThrownBy(() -> routers.trade("too much", 2)).hasMessageContaining("position");
-        assertThat(routers.trade("just enough", 1).filled()).isOne();
+        assertThat(routers.trade("just enough", 1).filled()).isEqualTo(1_00);
     }
 }

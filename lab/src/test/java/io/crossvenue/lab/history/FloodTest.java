@@ -43,7 +43,7 @@ class FloodTest {
     private void flood(int orders, String refusal) {
         String resting = "resting" + orders;
         String prefix = "flood" + orders + "-";
-        Terms low = new Terms(Side.BUY, Outcome.YES, 1, 1_000, TimeInForce.GTC, 0);
+        Terms low = new Terms(Side.BUY, Outcome.YES, 1_00, 1_000, TimeInForce.GTC, 0);
         routers.ask(front -> front.submit(key(resting), low));
         routers.runFor(100);
         List<CompletableFuture<Front.Accepted>> flood = new ArrayList<>();

@@ -32,7 +32,7 @@ class LargeDeskTest {
         assertThat(desk.contracts()).hasSize(CONTRACTS + 2);
         assertThat(routers.result(away.send(Front::confirmDesk)).contract("X19999"))
                 .isEqualTo(desk.contract("X19999"));
-        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5);
+        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5_00);
     }
 
     @Test
@@ -53,7 +53,7 @@ class LargeDeskTest {
         assertThat(routers.ask(front -> front.change("operator", contracts(0, 1)))
                         .contracts())
                 .hasSize(CONTRACTS + 2);
-        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5);
+        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5_00);
         assertThat(routers.nodes).allMatch(node -> node.host.alive());
     }
 

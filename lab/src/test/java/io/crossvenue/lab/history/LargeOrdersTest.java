@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -47,10 +48,10 @@ class LargeOrdersTest {
     }
 
     private String fillInOnes(int n) {
-        Terms resting = new Terms(Side.BUY, Outcome.YES, FILLS, 4_000, TimeInForce.GTC, 0);
+        Terms resting = new Terms(Side.BUY, Outcome.YES, Sizes.of(FILLS), 4_000, TimeInForce.GTC, 0);
         Order order = routers.ask(front -> front.submit(key("o" + n), resting)).order();
         List<Execution> fills = IntStream.range(0, FILLS)
-                .mapToObj(fill -> new Execution(fill + "€".repeat(72), 4_000, 1, 0))
+                .mapToObj(fill -> new Execution(fill + "€".repeat(72), 4_000, 1_00, 0))
                 .toList();
         routers.play(new VenueEvent.Cut(0.3));
         routers.ask(front -> front.settleByHand("ops", order.children().get(0).id(), fills, "by phone", false));

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.call.Timing;
@@ -45,7 +46,7 @@ class LastWordTest {
         assertThat(routers.refusal(amend(quick, "held", 900, null)))
                 .as("a copy with a new date")
                 .isEqualTo(Kind.CONFLICT);
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @Test
@@ -74,9 +75,9 @@ class LastWordTest {
         Timing sometime = Timing.arrived(pausedMicros, arrivedNow().date().latestMicros(), 7, 1);
 
         assertThat(routers.refusal(amend(slow, "held", 900, sometime))).isEqualTo(Kind.UNAVAILABLE);
-        assertThat(size()).isEqualTo(200);
+        assertThat(size()).isEqualTo(200_00);
         routers.result(amend(slow, "held", 900, null));
-        assertThat(size()).isEqualTo(900);
+        assertThat(size()).isEqualTo(900_00);
     }
 
     @Test
@@ -93,7 +94,7 @@ class LastWordTest {
                 .isEqualTo(Kind.OVERTAKEN);
         assertThat(routers.refusal(amend(slow, "other", 500, Timing.arrived(pausedMicros, wokeMicros, 8, 9))))
                 .isEqualTo(Kind.UNAVAILABLE);
-        assertThat(size()).isEqualTo(400);
+        assertThat(size()).isEqualTo(400_00);
     }
 
     @Test
@@ -108,7 +109,7 @@ class LastWordTest {
         assertThat(routers.result(slow.send(front -> front.submit(Routers.key("quote"), Routers.RESTING, first)))
                         .changed())
                 .isFalse();
-        assertThat(size()).isEqualTo(300);
+        assertThat(size()).isEqualTo(300_00);
     }
 
     @Test
@@ -117,7 +118,7 @@ class LastWordTest {
         for (int turn = 1; turn <= 90; turn++) {
             routers.result(amend(routers.nodes.get(turn % 3), "q-" + turn, 100 + turn, null));
         }
-        assertThat(size()).isEqualTo(190);
+        assertThat(size()).isEqualTo(190_00);
     }
 
     @ParameterizedTest
@@ -143,7 +144,7 @@ class LastWordTest {
                 }
             } while (failure != null);
         }
-        assertThat(size()).isEqualTo(300);
+        assertThat(size()).isEqualTo(300_00);
     }
 
     @Test
@@ -157,7 +158,7 @@ class LastWordTest {
         routers.runFor(3_000);
 
         routers.result(amend(quick, "later", 300, null));
-        assertThat(size()).isEqualTo(300);
+        assertThat(size()).isEqualTo(300_00);
         assertThat(routers.result(quick.send(front -> front.change("ops", KILL)))
                         .kills())
                 .containsExactly(Kill.DESK);
@@ -258,8 +259,8 @@ class LastWordTest {
     }
 
     private CompletableFuture<Front.Accepted> amend(Routers.Node at, String id, long size, Timing timing) {
-        return at.send(
-                front -> front.amend(ANN, QUOTE, new Amendment(id, size, 0), timing == null ? front.now() : timing));
+        return at.send(front ->
+                front.amend(ANN, QUOTE, new Amendment(id, Sizes.of(size), 0), timing == null ? front.now() : timing));
     }
 
     private CompletableFuture<Desk> change(Routers.Node at, DeskChange change, Timing timing) {

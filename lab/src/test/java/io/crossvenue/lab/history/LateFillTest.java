@@ -7,6 +7,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -28,7 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator settles a child on a venue that is cut off, and it fills long after its order has left memory. */
 class LateFillTest {
-    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0);
 
     private final Routers routers = Routers.trading(1);
 
@@ -47,7 +48,7 @@ class LateFillTest {
     void theNextLeaderBooksTheExcessOnTheArchivedOrder() {
         String child = rest();
         routers.play(new VenueEvent.Cut(6.0));
-        List<Execution> fills = List.of(new Execution("mine", 4_000, 60, 0));
+        List<Execution> fills = List.of(new Execution("mine", 4_000, 60_00, 0));
         Order ended = routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", false));
         routers.runFor(3_000);
         Order repeated = routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", false));
@@ -59,7 +60,7 @@ class LateFillTest {
 
         Order corrected = routers.order("o");
         assertThat(corrected).extracting(Order::status, Order::fills).containsExactly(Status.CANCELLED, ended.fills());
-        assertThat(corrected.corrections()).extracting(Correction::sizeChange).containsExactly(40L);
+        assertThat(corrected.corrections()).extracting(Correction::sizeChange).containsExactly(40_00L);
         ShardHealth health = routers.ask(front -> front.health(0));
         assertThat(health.alerts().get(0).text()).contains(child, "late fill", "adds 40");
         assertThat(routers.ask(LateFillTest::kills)).isEmpty();
@@ -81,12 +82,12 @@ class LateFillTest {
         assertThat(health.venues().get(0).whyStopped()).contains(ended.id());
         assertThat(trusting.ask(LateFillTest::kills)).containsExactly(alder);
         assertThat(trusting.order("o").fills()).isEmpty();
-        assertThat(trusting.order("o").netFilled()).isEqualTo(100 * trusting.childrenAtVenue());
+        assertThat(trusting.order("o").netFilled()).isEqualTo(Sizes.of(100 * trusting.childrenAtVenue()));
 
         trusting.ask(front -> front.change("ops", new DeskChange.SetKill(alder, false)));
         trusting.runFor(1_000);
         assertThat(trusting.ask(LateFillTest::kills)).isEmpty();
-        assertThat(trusting.trade("next", 5).filled()).isEqualTo(5);
+        assertThat(trusting.trade("next", 5).filled()).isEqualTo(5_00);
     }
 
     @Test
@@ -100,7 +101,7 @@ class LateFillTest {
         routers.runFor(30_000);
 
         assertThat(routers.ask(LateFillTest::kills)).containsExactly(new Kill(Kill.Scope.VENUE, "alder"));
-        assertThat(routers.order("o").netFilled()).isPositive().isEqualTo(100 * routers.childrenAtVenue());
+        assertThat(routers.order("o").netFilled()).isPositive().isEqualTo(Sizes.of(100 * routers.childrenAtVenue()));
     }
 
     @ParameterizedTest
@@ -108,7 +109,7 @@ class LateFillTest {
     void onlyTheVerySameSettlementPassesAsARepeat(boolean route) {
         String child = rest();
         routers.play(new VenueEvent.Cut(60.0));
-        List<Execution> fills = List.of(new Execution("one", 4_000, 10, 0), new Execution("two", 4_000, 10, 0));
+        List<Execution> fills = List.of(new Execution("one", 4_000, 10_00, 0), new Execution("two", 4_000, 10_00, 0));
         routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", route));
         Routers.Node node = routers.leader();
 
@@ -119,21 +120,21 @@ class LateFillTest {
                 .isEqualTo(Refusal.Kind.CONFLICT);
         assertThat(routers.ask(front -> front.settleByHand("ops", child, fills, "by phone", route))
                         .filled())
-                .isEqualTo(20);
+                .isEqualTo(20_00);
     }
 
     @Test
     void twoCopiesOfASettlementThatOverlapBothSucceed() {
         String child = rest();
         routers.play(new VenueEvent.Cut(60.0));
-        List<Execution> fills = List.of(new Execution("one", 4_000, 10, 0));
+        List<Execution> fills = List.of(new Execution("one", 4_000, 10_00, 0));
 
         List<CompletableFuture<Order>> copies = routers.nodes.stream()
                 .map(node -> node.send(front -> front.settleByHand("ops", child, fills, "by phone", false)))
                 .toList();
 
         assertThat(copies)
-                .allSatisfy(copy -> assertThat(routers.result(copy).filled()).isEqualTo(10));
+                .allSatisfy(copy -> assertThat(routers.result(copy).filled()).isEqualTo(10_00));
     }
 
     private String rest() {

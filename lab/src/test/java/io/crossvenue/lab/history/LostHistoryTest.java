@@ -139,7 +139,7 @@ class LostHistoryTest {
 
         assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
         assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7);
+        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7_00);
     }
 
     @Test
@@ -158,7 +158,7 @@ class LostHistoryTest {
         acceptTheLoss();
 
         assertThat(submit("forgotten", buy(7))).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
     }
 
     @Test
@@ -173,7 +173,7 @@ class LostHistoryTest {
         routers.restartKeepingOrdersFor(1_000_000);
 
         assertThat(submit("forgotten", terms)).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("forgotten", 7).filled()).isEqualTo(7);
+        assertThat(routers.trade("forgotten", 7).filled()).isEqualTo(7_00);
     }
 
     @Test
@@ -259,7 +259,7 @@ class LostHistoryTest {
 
         assertThat(next.number()).isGreaterThan(forgotten.number());
         assertThat(next.version()).isGreaterThan(forgotten.version());
-        assertThat(next.filled()).isEqualTo(100);
+        assertThat(next.filled()).isEqualTo(100_00);
         routers.runFor(2_000);
         assertThat(routers.order("next")).isEqualTo(next);
     }

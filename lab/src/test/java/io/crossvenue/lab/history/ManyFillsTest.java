@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -37,7 +38,7 @@ class ManyFillsTest {
 
         assertThat(order.isFinal()).isTrue();
         assertThat(order.stop()).isEqualTo(Stop.FILL_CAP);
-        assertThat(order.filled()).isEqualTo(FILLS);
+        assertThat(order.filled()).isEqualTo(Sizes.of(FILLS));
         assertThat(order.fills().stream().map(Fill::execId).distinct().count()).isEqualTo(FILLS);
         assertThat(routers.venue.stats().queries()).isBetween(FILLS / 1_024L, 150L);
     }
@@ -60,7 +61,7 @@ class ManyFillsTest {
     @Test
     void anOrderWithAChildForEachFillOutlivesATakeoverAndIsCorrectedInTheArchive() {
         routers.nodes.forEach(node -> node.machine.setHeapBytes(2L << 30));
-        Terms plain = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.IOC, 0);
+        Terms plain = new Terms(Side.BUY, Outcome.YES, 50_000_00, 4_000, TimeInForce.IOC, 0);
         routers.ask(front -> front.submit(key("o"), plain.with(plain.options().withWorkForMillis(600_000))));
         sellOneAtATime(6_500);
 
@@ -80,7 +81,7 @@ class ManyFillsTest {
         assertThat(order.fills().stream().map(Fill::childId).distinct().count())
                 .isEqualTo(routers.venue.stats().fills())
                 .isGreaterThan(6_500);
-        assertThat(order.netFilled()).isEqualTo(order.filled() - 1);
+        assertThat(order.netFilled()).isEqualTo(order.filled() - 1_00);
     }
 
     private void sellOneAtATime(int times) {
@@ -99,7 +100,7 @@ class ManyFillsTest {
         int orders = unfilled + 200;
         for (int n = 0; n < orders; n++) {
             OrderKey key = key("o" + n);
-            Terms resting = new Terms(Side.BUY, Outcome.YES, 500, n < unfilled ? 3_000 : 4_000, TimeInForce.GTC, 0);
+            Terms resting = new Terms(Side.BUY, Outcome.YES, 500_00, n < unfilled ? 3_000 : 4_000, TimeInForce.GTC, 0);
             routers.ask(front -> front.submit(key, resting));
         }
         routers.await(() -> routers.liveAtVenue() == orders);
@@ -115,12 +116,12 @@ class ManyFillsTest {
         assertThat(IntStream.range(0, orders)
                         .mapToLong(n -> routers.order("o" + n).filled())
                         .sum())
-                .isEqualTo(200 * 500);
+                .isEqualTo(Sizes.of(200 * 500));
     }
 
     private Order afterFills(int singles) {
         routers.nodes.forEach(node -> node.machine.setHeapBytes(1L << 30));
-        Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000, 4_000, TimeInForce.GTC, 0);
+        Terms resting = new Terms(Side.BUY, Outcome.YES, 50_000_00, 4_000, TimeInForce.GTC, 0);
         routers.ask(front -> front.submit(key("o"), resting));
         routers.runFor(100);
         sellUnheard(singles);

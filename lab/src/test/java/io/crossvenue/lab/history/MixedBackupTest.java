@@ -49,7 +49,7 @@ class MixedBackupTest {
                 .hasSize(31)
                 .extracting(Order::id)
                 .doesNotHaveDuplicates();
-        assertThat(routers.order("resting").filled()).isEqualTo(100);
+        assertThat(routers.order("resting").filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -76,7 +76,7 @@ class MixedBackupTest {
         assertThat(routers.refusal(old.send(front -> front.order(Routers.ANN, new OrderRef.ByKey(key("forgotten0"))))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
         Order since = routers.result(old.send(front -> front.order(Routers.ANN, new OrderRef.ByKey(key("since0")))));
-        assertThat(since.filled()).isEqualTo(1);
+        assertThat(since.filled()).isEqualTo(1_00);
     }
 
     @Test
@@ -92,7 +92,7 @@ class MixedBackupTest {
 
         assertThat(routers.allPages((front, from) -> front.allFinishedOrders(0, from, 1_000)))
                 .hasSize(60);
-        assertThat(routers.trade("next", 1).filled()).isEqualTo(1);
+        assertThat(routers.trade("next", 1).filled()).isEqualTo(1_00);
     }
 
     private List<Storage.Image> copies() {

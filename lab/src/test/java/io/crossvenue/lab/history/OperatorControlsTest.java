@@ -48,7 +48,7 @@ class OperatorControlsTest {
         routers.runFor(3_000);
         change(new DeskChange.SetLimits("ann", new Limits(50, 0, 0, 100, 0, 0)));
 
-        assertThat(quote(40).legs()).extracting(Quote.Leg::size).containsExactly(40L);
+        assertThat(quote(40).legs()).extracting(Quote.Leg::size).containsExactly(40_00L);
         assertThatThrownBy(() -> quote(41)).hasMessageContaining("could reach 101");
         assertThatThrownBy(() -> quote(51)).hasMessageContaining("size is over the limit of 50");
 

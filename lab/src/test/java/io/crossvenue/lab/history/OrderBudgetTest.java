@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.router.front.Front;
@@ -67,7 +68,7 @@ class OrderBudgetTest {
     }
 
     private static Function<Front, CompletableFuture<Front.Accepted>> amend(String order, int n) {
-        return front ->
-                front.amend(ANN, new OrderRef.ByKey(Routers.key(order)), new Amendment("a" + n, 101 + n % 2, 0));
+        return front -> front.amend(
+                ANN, new OrderRef.ByKey(Routers.key(order)), new Amendment("a" + n, Sizes.of(101 + n % 2), 0));
     }
 }

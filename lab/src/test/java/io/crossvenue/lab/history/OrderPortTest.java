@@ -107,7 +107,7 @@ class OrderPortTest {
         routers.runFor(1_000_000);
 
         assertThat(routers.leader().status().term() - term).isBetween(2L, 9L);
-        assertThat(routers.trade("on birch", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("on birch", 100).filled()).isEqualTo(100_00);
     }
 
     @Test

@@ -7,6 +7,7 @@ import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -108,7 +109,7 @@ class OwnReplicaTest {
         OrderRef order = new OrderRef.ById(routers.rest("a").id());
 
         for (int n = 1; n <= 40; n++) {
-            Amendment smaller = new Amendment("a" + n, 100 - n, RESTING.limit());
+            Amendment smaller = new Amendment("a" + n, Sizes.of(100 - n), RESTING.limit());
             Front.Accepted answer = routers.result(follower.send(front -> front.amend(ANN, order, smaller)));
             assertThat(answer.changed()).isTrue();
             assertThat(answer.order().amendments()).hasSize(n).endsWith(smaller);

@@ -60,7 +60,7 @@ class PullTest {
         routers.awaitReady();
         routers.runFor(5_000);
 
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
     }
 
     @Test

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class RelistingRaceTest {
     /** It rests, since nobody bids. Were the venue's C0 our NO, it would buy there at once. */
-    private static final Terms SELL = new Terms(Side.SELL, Outcome.YES, 10, 4_000, TimeInForce.GTC, 0);
+    private static final Terms SELL = new Terms(Side.SELL, Outcome.YES, 10_00, 4_000, TimeInForce.GTC, 0);
 
     private static final Listing FLIPPED = new Listing("alder", "C0", Outcome.NO);
     private static final List<Contract> CHANGED = List.of(new Contract("C0", "", List.of(FLIPPED)));

@@ -226,7 +226,7 @@ class RestoredBackupTest {
         awaitLeaders();
         long startNs = routers.world.nowNs();
 
-        assertThat(routers.trade("next", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("next", 100).filled()).isEqualTo(100_00);
         assertThat(Duration.ofNanos(routers.world.nowNs() - startNs))
                 .as("virtual time")
                 .isLessThan(Duration.ofMillis(300));
@@ -281,7 +281,7 @@ class RestoredBackupTest {
         routers.runFor(25_000);
 
         assertThat(health().lostHistory()).isEmpty();
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
     }
 
     private void awaitLeaders() {

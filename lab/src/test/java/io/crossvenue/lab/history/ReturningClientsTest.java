@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a client finds on coming back, after its own absence or its router's. */
 class ReturningClientsTest {
-    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 1_000, TimeInForce.GTC, 0);
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 1_000, TimeInForce.GTC, 0);
 
     @Test
     void aStreamCutShortInItsOpeningStillTellsOfTheRestAndOfWhatEndedSince() {

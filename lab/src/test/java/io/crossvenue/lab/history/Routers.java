@@ -16,6 +16,7 @@ import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -81,7 +82,7 @@ import java.util.stream.Stream;
 final class Routers {
     static final Trader ANN = new Trader("ann", Role.TRADER, List.of(), Limits.UNSET);
 
-    static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
+    static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0);
     static final Duration PATIENCE = Duration.ofSeconds(30);
 
     final World world;
@@ -190,7 +191,7 @@ final class Routers {
     }
 
     static Terms buy(long size) {
-        return new Terms(Side.BUY, Outcome.YES, size, 6_000, TimeInForce.IOC, 0);
+        return new Terms(Side.BUY, Outcome.YES, Sizes.of(size), 6_000, TimeInForce.IOC, 0);
     }
 
     static Delay exactly(long millis) {

@@ -40,7 +40,7 @@ class StateCheckTest {
         assertThat(routers.nodes)
                 .allMatch(node ->
                         ledgerOf(node).orders().byNumber(resting.number()).stop() == null);
-        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5);
+        assertThat(routers.trade("afterwards", 5).filled()).isEqualTo(5_00);
     }
 
     @Test

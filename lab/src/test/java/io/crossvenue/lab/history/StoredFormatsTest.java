@@ -17,6 +17,7 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
@@ -66,7 +67,7 @@ class StoredFormatsTest extends ReleasedFolders {
     private static final String SHOWN = "orders.txt";
 
     private static final int FINISHED = 25;
-    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTC, 0);
+    private static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0);
     private static final FeeSchedule FEE =
             new FeeSchedule(new FeeRates(70_000, 1, 2), new FeeRates(-3, 4, 5), 10_000, Rounding.HALF_EVEN);
     private static final Contract SNOW = new Contract("SNOW", "Snö", List.of(new Listing("alder", "DRY", Outcome.NO)));
@@ -125,7 +126,7 @@ class StoredFormatsTest extends ReleasedFolders {
         routers.play(
                 new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 0.3).with(Fault.PRICE_CORRECTION, 0.5), 1_000.0));
         for (String contract : CONTRACTS) {
-            routers.ask(front -> front.submit(new OrderKey("ann", contract, "open"), RESTING.with(100, 3_000)));
+            routers.ask(front -> front.submit(new OrderKey("ann", contract, "open"), RESTING.with(100_00, 3_000)));
             for (int n = 1; n <= 8; n++) {
                 OrderKey key = new OrderKey("ann", contract, "o" + n);
                 routers.ask(front -> front.submit(key, buy(10)));
@@ -140,7 +141,7 @@ class StoredFormatsTest extends ReleasedFolders {
         String child = routers.rest("settled").children().get(0).id();
         routers.play(new VenueEvent.Cut(6.0));
         routers.ask(front ->
-                front.settleByHand("ops", child, List.of(new Execution("mine", 3_900, 60, 0)), "by phone", false));
+                front.settleByHand("ops", child, List.of(new Execution("mine", 3_900, 60_00, 0)), "by phone", false));
         routers.offerAt("0.40");
         routers.await(() -> routers.order("settled").netFilled() == 0);
         Files.writeString(config.dataDir(0).resolve(SHOWN), shown(routers));
@@ -159,7 +160,8 @@ class StoredFormatsTest extends ReleasedFolders {
         StringBuilder text = new StringBuilder();
         for (Order order : orders(routers)) {
             String end = order.isFinal() ? order.status() + " in version " + order.version() : "open";
-            text.append("%s %s filled %d at %d%n".formatted(order.id(), end, order.filled(), order.averageNetMicros()));
+            text.append("%s %s filled %s at %d%n"
+                    .formatted(order.id(), end, Sizes.text(order.filled()), order.averageNetMicros()));
             order.corrections().forEach(each -> text.append("  %s: %s%n".formatted(each.id(), each.describe())));
         }
         return text.toString();
@@ -171,13 +173,13 @@ class StoredFormatsTest extends ReleasedFolders {
         Routers routers = start();
         CHANGES.subList(0, 6).forEach(change -> routers.ask(front -> front.change("operator", change)));
         routers.ask(front -> front.submit(key("open"), RESTING));
-        routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150, 0)));
+        routers.ask(front -> front.amend(Routers.ANN, ref("open"), new Amendment("larger", 150_00, 0)));
         trade(routers, 1, 15, 500);
 
         Routers.Node router = restartWithNoSnapshots(routers, home, CONFIG);
         routers.ask(front -> front.change("operator", CHANGES.get(6)));
         routers.ask(front -> front.submit(key("cancelled"), RESTING));
-        routers.ask(front -> front.amend(Routers.ANN, ref("cancelled"), new Amendment("smaller", 60, 0)));
+        routers.ask(front -> front.amend(Routers.ANN, ref("cancelled"), new Amendment("smaller", 60_00, 0)));
         routers.runFor(100);
         routers.ask(front -> front.cancel(Routers.ANN, ref("cancelled")));
         trade(routers, 16, FINISHED - 2, 1_000);
@@ -214,10 +216,10 @@ class StoredFormatsTest extends ReleasedFolders {
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isPositive();
         assertThat(routers.order("smaller"))
                 .extracting(Order::key, Order::submitted, Order::terms, Order::stop, Order::status)
-                .containsExactly(key("cancelled"), RESTING, RESTING.with(60, 4_000), Stop.TRADER, Status.CANCELLED);
+                .containsExactly(key("cancelled"), RESTING, RESTING.with(60_00, 4_000), Stop.TRADER, Status.CANCELLED);
         assertThat(routers.order("larger"))
                 .extracting(Order::key, Order::terms, Order::isFinal)
-                .containsExactly(key("open"), RESTING.with(150, 4_000), false);
+                .containsExactly(key("open"), RESTING.with(150_00, 4_000), false);
         long room = 1_000 - 150 - FINISHED * (FINISHED + 1) / 2;
         assertThatThrownBy(() -> routers.trade("too much", room + 1)).hasMessageContaining("position");
         Order next = routers.trade("just enough", room);

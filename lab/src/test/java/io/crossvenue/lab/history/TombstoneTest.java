@@ -97,7 +97,7 @@ class TombstoneTest {
     @Test
     void aTombstoneKeepsOutTheCopiesOfAReplacementAndLetsALaterOneIn() {
         OrderRef order = new OrderRef.ById(routers.rest("a").id());
-        Amendment larger = new Amendment("g", 500, 0);
+        Amendment larger = new Amendment("g", 500_00, 0);
         Timing copy = sentOverFix();
         assertThat(routers.refusal(
                         routers.follower().send(front -> front.setTombstone(key("g"), null, copy.lapsesMicros()))))

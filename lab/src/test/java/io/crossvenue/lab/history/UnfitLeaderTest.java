@@ -60,6 +60,6 @@ class UnfitLeaderTest {
         routers.nodes.forEach(Routers.Node::startAsCreated);
 
         routers.awaitReady();
-        assertThat(routers.trade("a", 1).filled()).isEqualTo(1);
+        assertThat(routers.trade("a", 1).filled()).isEqualTo(1_00);
     }
 }

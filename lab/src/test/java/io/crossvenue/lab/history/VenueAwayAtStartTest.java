@@ -67,7 +67,7 @@ class VenueAwayAtStartTest {
 
         routers.await(() -> order(anywhere).status() == Status.FILLED);
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
         assertThat(health().uncheckedVenues()).isEmpty();
         assertThat(health().alerts()).extracting(Note::by).containsExactly("ops");
     }
@@ -277,7 +277,7 @@ class VenueAwayAtStartTest {
         routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.runFor(500);
 
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
         routers.await(() -> !health().lostHistory().isEmpty());
     }
 

@@ -72,6 +72,6 @@ class VenueMissingFromFileTest {
 
         routers.ask(front -> front.waive("ops", "birch", front.now()));
         routers.runFor(500);
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7);
+        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
     }
 }

@@ -25,7 +25,7 @@ class VenueReachTest {
 
         assertThat(routers.leader()).isSameAs(routers.others(leader).get(spared));
         assertThat(routers.leader().status().term()).isEqualTo(term + 1);
-        assertThat(routers.trade("after the cut", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after the cut", 100).filled()).isEqualTo(100_00);
     }
 
     @ParameterizedTest
@@ -37,7 +37,7 @@ class VenueReachTest {
         routers.runFor(700);
 
         assertThat(routers.leader()).isSameAs(routers.others(leader).get(1 - cut));
-        assertThat(routers.trade("after the kill", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after the kill", 100).filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -100,7 +100,7 @@ class VenueReachTest {
         assertThat(contactOf(leader)).isEqualTo(new VenueContact(List.of("alder"), List.of(), List.of("alder"), false));
 
         routers.runFor(2_000);
-        assertThat(routers.trade("after the cut", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after the cut", 100).filled()).isEqualTo(100_00);
         assertThat(contactOf(routers.leader()).logonsFailed()).isFalse();
     }
 

@@ -10,6 +10,7 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
@@ -41,7 +42,7 @@ class VenueSessionsTest {
         routers.runFor(5_000);
 
         assertThat(orders.stream().mapToLong(Order::filled).sum())
-                .isEqualTo(100 * routers.venue.stats().fills());
+                .isEqualTo(Sizes.of(100 * routers.venue.stats().fills()));
         assertThat(orders.stream().flatMap(order -> order.children().stream()).map(Child::state))
                 .hasSize((int) routers.childrenAtVenue())
                 .contains(ChildState.FILLED);
@@ -75,13 +76,13 @@ class VenueSessionsTest {
         leader.announceHandOver();
         routers.runFor(100);
         assertThat(routers.venue.stats().orderConnections()).isEqualTo(2);
-        assertThat(routers.trade("before", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("before", 100).filled()).isEqualTo(100_00);
 
         leader.handOver();
         routers.runFor(100);
         assertThat(routers.leader().router).isNotSameAs(leader);
         assertThat(routers.venue.stats().orderConnections()).as("the early one").isOne();
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
         assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST)).isZero();
     }
 
@@ -117,7 +118,7 @@ class VenueSessionsTest {
                 .as("once in each list")
                 .isGreaterThan(1);
         assertThat(routers.liveAtVenue()).isEqualTo(2);
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -131,7 +132,7 @@ class VenueSessionsTest {
         displace(routers, 10);
 
         assertThat(routers.count(RouterEvent.VENUE_SESSION_LOST)).isZero();
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
         assertThat(alerts(routers))
                 .isNotEmpty()
                 .allMatch(text -> text.contains("keeps the logonName DESK2") && text.contains("file says CROSSVENUE"));

@@ -49,7 +49,7 @@ class WrongClockTest {
         assertThat(routers.trade("under the old fee", 100).filled()).isZero();
 
         routers.runFor(65_000);
-        assertThat(routers.trade("under the new fee", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("under the new fee", 100).filled()).isEqualTo(100_00);
     }
 
     @Test
@@ -76,7 +76,7 @@ class WrongClockTest {
     @ValueSource(longs = {YEAR_MILLIS, -YEAR_MILLIS})
     void aGtdOrderIsAcceptedAndExpiresOnTime(long skewMillis) {
         skew(leader, skewMillis);
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, now() + 10 * SECOND_MICROS);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, now() + 10 * SECOND_MICROS);
         routers.ask(front -> front.submit(key("a"), terms));
 
         routers.runFor(9_900);
@@ -192,7 +192,7 @@ class WrongClockTest {
 
         assertThat(rests("a")).isFalse();
         assertThat(routers.order("a").hold()).isEqualTo(Hold.CLOCKS_DISAGREE);
-        assertThat(routers.trade("with no deadline", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("with no deadline", 100).filled()).isEqualTo(100_00);
 
         missing.start();
         routers.runFor((expiry - now()) / 1_000 - 200);
@@ -283,7 +283,7 @@ class WrongClockTest {
     }
 
     private void restUntil(String id, long expireAtMicros) {
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 100, 4_000, TimeInForce.GTD, expireAtMicros);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, expireAtMicros);
         routers.ask(front -> front.submit(key(id), terms));
     }
 

@@ -234,7 +234,7 @@ class FixAdapterTest extends AdapterContract {
                 child.symbol(),
                 side,
                 price,
-                child.size(),
+                child.sizeHundredths(),
                 child.immediate(),
                 child.lastEntryMicros(),
                 postOnly,

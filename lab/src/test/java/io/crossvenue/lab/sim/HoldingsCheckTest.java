@@ -3,6 +3,7 @@ package io.crossvenue.lab.sim;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.platform.Disk;
@@ -41,7 +42,7 @@ class HoldingsCheckTest {
         if (held != 0) {
             tables.write(List.of(Tables.Change.adding("hnobody\0nothing\0".getBytes(UTF_8), held)));
         }
-        assertThat(store.holding("nobody", "nothing").netYes()).isEqualTo(held);
+        assertThat(store.holding("nobody", "nothing").netYes()).isEqualTo(Sizes.of(held));
         return store;
     }
 }

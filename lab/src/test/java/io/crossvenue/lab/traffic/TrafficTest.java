@@ -40,8 +40,8 @@ class TrafficTest {
         assertThat(orders.size()).isCloseTo(30 * 667, withinPercentage(3));
         assertThat(orders).allMatch(order -> order.timed() == (order.dueMicros() >= 5 * SECOND));
         assertThat(share(orders, order -> order.terms().immediate())).isCloseTo(0.7, within(0.02));
-        assertThat(share(orders, order -> order.terms().size() <= 300)).isCloseTo(0.5, within(0.02));
-        assertThat(share(orders, order -> order.terms().size() > 12_000)).isCloseTo(0.01, within(0.004));
+        assertThat(share(orders, order -> order.terms().size() <= 300_00)).isCloseTo(0.5, within(0.02));
+        assertThat(share(orders, order -> order.terms().size() > 12_000_00)).isCloseTo(0.01, within(0.004));
         assertThat(share(orders, order -> order.cancelAtMicros() != 0)).isCloseTo(0.3 * 0.3, within(0.01));
         assertThat(share(orders, PlannedOrder::repeated)).isCloseTo(0.01, within(0.004));
         assertThat(share(orders, order -> order.contract().equals("C0"))).isCloseTo(0.1165, within(0.01));

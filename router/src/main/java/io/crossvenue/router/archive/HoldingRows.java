@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
@@ -13,8 +14,8 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A holding is the sum of three parts: a <b>base</b> that was copied from a peer or left by format 1, a <b>counter</b>
- * in the next row, and the {@link Unindexed} orders. A counter is added to without being read, which is the gain.
+ * A holding is the sum of three parts: a <b>base</b> that was copied from a peer or left by format 1, <b>counters</b>
+ * in the next rows, and the {@link Unindexed} orders. A counter is added to without being read, which is the gain.
  *
  * <p>A copied base may already count orders that have yet to be stored here. They must not be counted again.
  */
@@ -49,7 +50,7 @@ final class HoldingRows {
     }
 
     static Change adding(String trader, String contract, long netYes) {
-        return Change.adding(Rows.above(Rows.holding(trader, contract)), netYes);
+        return Change.adding(counterOf(Rows.holding(trader, contract)), netYes);
     }
 
     /** Looks at one more page of the bases, if any are left. */
@@ -70,12 +71,12 @@ final class HoldingRows {
         byte[] key = Rows.holding(trader, contract);
         long through = recent.through();
         Holding base = base(key);
-        byte[] counter = tables.get(Table.GENERAL, Rows.above(key));
-        // A copied base takes the place of the counter in one write.
-        if ((counter == null && !base.equals(base(key))) || indexedThrough() != recent.after) {
+        long counted = Sizes.of(count(oldCounterOf(key))) + count(counterOf(key));
+        // A copied base takes the place of the counters in one write.
+        if (!base.equals(base(key)) || indexedThrough() != recent.after) {
             return null;
         }
-        long stored = base.netYes() + (counter == null ? 0 : Tables.count(counter));
+        long stored = base.netYes() + counted;
         return new Holding(stored + recent.netYes(trader, contract, through), Math.max(through, base.throughVersion()));
     }
 
@@ -105,7 +106,8 @@ final class HoldingRows {
             if (held.holding().throughVersion()
                     > Math.max(through, base(held.key()).throughVersion())) {
                 changes.add(new Change(Table.GENERAL, held.key(), Codec.encode(held.holding())));
-                changes.add(new Change(Table.GENERAL, Rows.above(held.key()), null));
+                changes.add(new Change(Table.GENERAL, oldCounterOf(held.key()), null));
+                changes.add(new Change(Table.GENERAL, counterOf(held.key()), null));
                 highest = Math.max(highest, held.holding().throughVersion());
             }
         }
@@ -123,9 +125,13 @@ final class HoldingRows {
         List<ArchiveMessage.Held> page = new ArrayList<>();
         byte[][] next = {null};
         tables.scan(Table.GENERAL, from, Rows.HOLDINGS_END, (row, value) -> {
-            boolean counter = row[row.length - 1] == 0;
-            byte[] key = counter ? Arrays.copyOf(row, row.length - 1) : row;
-            Holding part = counter ? new Holding(Tables.count(value), 0) : Codec.decode(value, Holding.class);
+            int zeros = row[row.length - 1] != 0 ? 0 : row[row.length - 2] != 0 ? 1 : 2;
+            byte[] key = Arrays.copyOf(row, row.length - zeros);
+            Holding part = switch (zeros) {
+                case 0 -> Codec.decode(value, Holding.class);
+                case 1 -> new Holding(Sizes.of(Tables.count(value)), 0);
+                default -> new Holding(Tables.count(value), 0);
+            };
             Holding before = new Holding(0, through);
             if (!page.isEmpty() && Arrays.equals(page.get(page.size() - 1).key(), key)) {
                 before = page.remove(page.size() - 1).holding();
@@ -140,6 +146,21 @@ final class HoldingRows {
                             Math.max(before.throughVersion(), part.throughVersion()))));
         });
         return new ArchiveMessage.Holdings(through, page, next[0]);
+    }
+
+    /** Where format 2 counted whole contracts: the base's key and a zero byte. Nothing is added there any more. */
+    private static byte[] oldCounterOf(byte[] base) {
+        return Rows.above(base);
+    }
+
+    /** Counts hundredths, under the base's key and two zero bytes. */
+    private static byte[] counterOf(byte[] base) {
+        return Rows.above(oldCounterOf(base));
+    }
+
+    private long count(byte[] key) {
+        byte[] counter = tables.get(Table.GENERAL, key);
+        return counter == null ? 0 : Tables.count(counter);
     }
 
     private long indexedThrough() {

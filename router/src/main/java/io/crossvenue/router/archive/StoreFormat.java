@@ -6,15 +6,16 @@ import io.crossvenue.platform.Tables.Table;
 import java.util.List;
 
 /**
- * The version of a store's rows. Each row of format 1 is also a row of format 2, of a kind that holds one order. So an
+ * The version of a store's rows. Each row of format 1 is also a row of format 2, of a kind that holds one order. Format 3
+ * adds counters of hundredths. So an
  * upgrade is one small write, however large the store, and the old rows go as their orders age.
  */
 final class StoreFormat {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     private StoreFormat() {}
 
-    /** Marks a new store or one of format 1 as this format, and refuses any other. */
+    /** Marks a new store or one of an earlier format as this format, and refuses any other. */
     static void adopt(Tables tables, ArchivePosition position) {
         byte[] format = tables.get(Table.GENERAL, Rows.FORMAT);
         if (format == null && tables.get(Table.GENERAL, Rows.MARKS) != null) {
@@ -23,6 +24,8 @@ final class StoreFormat {
             tables.write(List.of(
                     new Change(Table.GENERAL, Rows.FORMAT, new byte[] {VERSION}),
                     new Unindexed(position.through(), 0, 0).mark()));
+        } else if (format[0] == 2) {
+            tables.write(List.of(new Change(Table.GENERAL, Rows.FORMAT, new byte[] {VERSION})));
         } else if (format[0] != VERSION) {
             throw new IllegalStateException("the finished orders are in format " + format[0]
                     + ", and this release reads formats up to " + VERSION + "; run the release that wrote them");

@@ -19,6 +19,7 @@ import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
+import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.desk.Role;
 import java.io.ByteArrayOutputStream;
@@ -115,6 +116,16 @@ public final class Cbor {
                             .init(JsonTypeInfo.Id.NAME, null)
                             .inclusion(JsonTypeInfo.As.WRAPPER_ARRAY)
                     : null;
+        }
+
+        @Override
+        public @Nullable Object findSerializer(Annotated member) {
+            return member.hasAnnotation(Hundredths.class) ? StoredSize.Writer.class : null;
+        }
+
+        @Override
+        public @Nullable Object findDeserializer(Annotated member) {
+            return member.hasAnnotation(Hundredths.class) ? StoredSize.Reader.class : null;
         }
 
         @Override

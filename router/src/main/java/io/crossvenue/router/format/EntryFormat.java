@@ -55,7 +55,7 @@ public final class EntryFormat {
     private static void command(ByteWriter out, Command command, long atMicros) {
         if (command instanceof Command.Report report) {
             out.code(REPORT).number(report.order()).text(report.childId());
-            out.code(StoredCodes.CHILD_STATE.of(report.state())).number(report.filled());
+            out.code(StoredCodes.CHILD_STATE.of(report.state())).size(report.filled());
             out.list(report.executions(), (to, execution) -> ChildFormat.execution(to, execution, atMicros));
             out.number(report.queries()).text(report.reason());
         } else if (command instanceof Command.Route route) {
@@ -106,7 +106,7 @@ public final class EntryFormat {
                         in.number(),
                         in.text(),
                         StoredCodes.CHILD_STATE.read(in),
-                        in.number(),
+                        in.size(),
                         in.list(from -> ChildFormat.execution(from, atMicros)),
                         in.intNumber(),
                         in.text());
@@ -145,11 +145,11 @@ public final class EntryFormat {
 
     private static void checked(ByteWriter out, Command.Checked checked) {
         out.number(checked.through())
-                .signed(checked.holding().netYes())
+                .signedSize(checked.holding().netYes())
                 .number(checked.holding().throughVersion());
     }
 
     private static Command.Checked checked(ByteReader in) {
-        return new Command.Checked(in.number(), new Holding(in.signed(), in.number()));
+        return new Command.Checked(in.number(), new Holding(in.signedSize(), in.number()));
     }
 }

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -70,7 +71,7 @@ final class RehearsedTraders implements Front.StreamListener {
         Terms terms = new Terms(
                 side,
                 Outcome.YES,
-                random.nextLong(1, 1_200),
+                Sizes.of(random.nextLong(1, 1_200)),
                 StandInVenue.MID_PRICE + (side == Side.BUY ? reach : -reach),
                 rests ? TimeInForce.GTD : TimeInForce.IOC,
                 rests ? loop.wallMicros() + lifeMicros : 0);

@@ -2,6 +2,7 @@ package io.crossvenue.router.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Loop;
@@ -134,7 +135,7 @@ final class Archives {
             assertThat(archive.storedThrough()).isEqualTo(Finished.version(last));
             List<Order> stored = read(Archives::everything);
             assertThat(stored).isEqualTo(Finished.range(first, last));
-            long held = read(orders -> orders.holding("T0", "C0").netYes());
+            long held = Sizes.whole(read(orders -> orders.holding("T0", "C0").netYes()));
             assertThat(held).isEqualTo(Finished.heldByT0(last));
         }
     }

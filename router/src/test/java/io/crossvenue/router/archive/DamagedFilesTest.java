@@ -4,6 +4,7 @@ import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Tables;
 import java.io.IOException;
@@ -164,7 +165,7 @@ class DamagedFilesTest {
             assertThat(store.byKey(order.key())).isEqualTo(order);
             assertThat(store.byNumber(order.number())).isEqualTo(order);
         }
-        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Finished.heldByT0(count));
+        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(Finished.heldByT0(count)));
     }
 
     /** A log is blocks of fragments, each with a checksum, a length and a type. Types 1 and 2 start a write. */

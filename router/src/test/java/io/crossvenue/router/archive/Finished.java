@@ -1,6 +1,7 @@
 package io.crossvenue.router.archive;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Child;
@@ -63,7 +64,7 @@ public final class Finished {
         corrections.add(new Correction(
                 Correction.Kind.LATE_FILL,
                 "late" + version,
-                new Fill(first.childId(), "late" + version, first.venue(), first.price(), 1, 0, 1, version)));
+                new Fill(first.childId(), "late" + version, first.venue(), first.price(), 1_00, 0, 1, version)));
         return new Order(
                 order.id(),
                 order.number(),
@@ -119,17 +120,17 @@ public final class Finished {
         String id = IDS.of(number);
         long now = aboutMicros + random.nextInt(1_000);
         int price = 100 * random.nextInt(5, 90);
-        Terms terms = new Terms(side, Outcome.YES, size, price + 300, TimeInForce.IOC, 0);
+        Terms terms = new Terms(side, Outcome.YES, Sizes.of(size), price + 300, TimeInForce.IOC, 0);
         List<Child> children = new ArrayList<>();
         for (ChildState state : List.of(ChildState.CANCELLED, ChildState.FILLED)) {
             long filled = state == ChildState.FILLED ? size : 0;
             Listing listing = new Listing(VENUES.get(random.nextInt(6)), key.contract(), Outcome.YES);
             children.add(new Child(
                     OrderIds.child(id, children.size() + 1),
-                    new Intent(listing, price, size, false, 0),
+                    new Intent(listing, price, Sizes.of(size), false, 0),
                     state,
-                    filled,
-                    filled,
+                    Sizes.of(filled),
+                    Sizes.of(filled),
                     now + random.nextInt(9_000),
                     now + random.nextInt(9_000),
                     now + random.nextInt(9_000),
@@ -138,13 +139,20 @@ public final class Finished {
         }
         Child last = children.get(1);
         Fill fill = new Fill(
-                last.id(), last.venue() + "-" + number, last.venue(), price, size, size * 9_000, now + 77, version);
+                last.id(),
+                last.venue() + "-" + number,
+                last.venue(),
+                price,
+                Sizes.of(size),
+                size * 9_000,
+                now + 77,
+                version);
         List<Level> seen = VENUES.stream()
                 .map(venue -> new Level(
                         venue,
                         price + 100 * random.nextInt(3),
                         price * 100L + random.nextInt(20_000),
-                        random.nextInt(9_000)))
+                        Sizes.of(random.nextInt(9_000))))
                 .toList();
         return new Order(
                 id,
@@ -160,7 +168,7 @@ public final class Finished {
                 Status.FILLED,
                 children,
                 List.of(fill),
-                new Arrival(seen, last.venue(), size, random.nextInt(1_000_000), List.of(), 0),
+                new Arrival(seen, last.venue(), Sizes.of(size), random.nextInt(1_000_000), List.of(), 0),
                 List.of(),
                 now,
                 now + random.nextInt(20_000),

@@ -9,6 +9,7 @@ import static io.crossvenue.router.archive.Finished.version;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -93,7 +94,7 @@ abstract class OrderStoreContract {
 
     @Test
     void anOrderIsFoundByItsNumberAndByEachOfItsKeysAfterARestart() {
-        Order amended = order(7, 9, new OrderKey("T1", "C0", "première ✓"), Side.BUY, 5, new Amendment("a1", 5, 0));
+        Order amended = order(7, 9, new OrderKey("T1", "C0", "première ✓"), Side.BUY, 5, new Amendment("a1", 5_00, 0));
         store.append(packed(List.of(amended)));
         close();
         open();
@@ -142,7 +143,7 @@ abstract class OrderStoreContract {
         store.append(packed(range(1, 12)));
         store.append(packed(List.of(order(13, 50, new OrderKey("T0", "C0", "sale"), Side.SELL, 4))));
 
-        assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(heldByT0(12) - 4, 50));
+        assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(Sizes.of(heldByT0(12) - 4), 50));
         assertThat(store.holding("T0", "C1")).isEqualTo(new Holding(0, 50));
     }
 
@@ -160,7 +161,7 @@ abstract class OrderStoreContract {
         assertThat(store.byKey(nth(6).key())).isNull();
         assertThat(store.byNumber(6)).isNull();
         assertThat(store.ofTrader("T0", Long.MAX_VALUE, 99)).containsExactly(nth(9));
-        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(heldByT0(9));
+        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(heldByT0(9)));
     }
 
     @Test
@@ -230,7 +231,7 @@ abstract class OrderStoreContract {
         close();
         open();
 
-        assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(heldByT0(12), version(12)));
+        assertThat(store.holding("T0", "C0")).isEqualTo(new Holding(Sizes.of(heldByT0(12)), version(12)));
     }
 
     @Test
@@ -290,24 +291,43 @@ abstract class OrderStoreContract {
         try (Tables old = tables(folder.resolve("old"))) {
             FormatOne.write(old, range(1, 3));
             for (int n = 0; n < 3 * OrderStore.PAGE_ROWS; n++) {
-                FormatOne.put(old, "A", "C" + n, new Holding(1, 1));
+                FormatOne.put(old, "A", "C" + n, new Holding(1_00, 1));
             }
-            FormatOne.put(old, "T0", "C0", new Holding(heldByT0(30), version(30)));
+            FormatOne.put(old, "T0", "C0", new Holding(Sizes.of(heldByT0(30)), version(30)));
         }
         try (OrderStore upgraded = new OrderStore(tables(folder.resolve("old")))) {
             range(4, 36).forEach(order -> upgraded.append(packed(List.of(order))));
 
-            assertThat(upgraded.holding("T0", "C0").netYes()).isEqualTo(heldByT0(36));
+            assertThat(upgraded.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(heldByT0(36)));
+        }
+    }
+
+    @Test
+    void theWholeContractsThatFormatTwoCountedStayInAHoldingHereAndAtAPeer() {
+        new OrderStore(tables(folder.resolve("old"))).close();
+        try (Tables old = tables(folder.resolve("old"))) {
+            old.write(List.of(
+                    new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {2}),
+                    Tables.Change.adding(Rows.above(Rows.holding("T0", "C0")), -7)));
+        }
+        try (OrderStore upgraded = new OrderStore(tables(folder.resolve("old")))) {
+            upgraded.append(packed(range(1, 9)));
+            upgraded.index();
+            store.accept(upgraded.holdingsPage(Rows.HOLDINGS_START));
+
+            Holding expected = new Holding(Sizes.of(heldByT0(9) - 7), version(9));
+            assertThat(upgraded.holding("T0", "C0")).isEqualTo(expected);
+            assertThat(store.holding("T0", "C0")).isEqualTo(expected);
         }
     }
 
     @Test
     void aStoreInAnotherFormatIsRefused() {
         try (Tables newer = tables(folder.resolve("newer"))) {
-            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {3})));
+            newer.write(List.of(new Tables.Change(Tables.Table.GENERAL, Rows.FORMAT, new byte[] {4})));
         }
 
         assertThatThrownBy(() -> new OrderStore(tables(folder.resolve("newer"))))
-                .hasMessageContaining("format 3");
+                .hasMessageContaining("format 4");
     }
 }

@@ -4,6 +4,7 @@ import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
@@ -45,7 +46,7 @@ class RocksOrderStoreTest extends OrderStoreContract {
         long kept = store.through() / Finished.version(1);
         assertThat(kept).isBetween(1L, 499L);
         assertThat(store.after(0, 999)).isEqualTo(Finished.range(1, kept));
-        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Finished.heldByT0(kept));
+        assertThat(store.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(Finished.heldByT0(kept)));
     }
 
     @Test
@@ -70,7 +71,7 @@ class RocksOrderStoreTest extends OrderStoreContract {
             do {
                 Holding held = store.holding("T0", "C0");
                 long counted = held.throughVersion() / Finished.version(1);
-                assertThat(held.netYes()).isEqualTo(Finished.heldByT0(counted));
+                assertThat(held.netYes()).isEqualTo(Sizes.of(Finished.heldByT0(counted)));
                 assertThat(counted == 0 || store.byNumber(counted) != null).isTrue();
             } while (!writing.isDone());
         } finally {

@@ -5,6 +5,7 @@ import static io.crossvenue.router.archive.Finished.range;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.router.Codec;
@@ -45,7 +46,7 @@ class ScrubTest {
                     assertThat(orders).allMatch(order -> store.mayHold(order.key()));
                     found += isDamaged(() -> copiedFrom(store).equals(orders));
                     found += isDamaged(() -> orders.stream().allMatch(order -> order.equals(store.byKey(order.key()))));
-                    found += isDamaged(() -> store.holding("T0", "C0").netYes() == Finished.heldByT0(ORDERS));
+                    found += isDamaged(() -> store.holding("T0", "C0").netYes() == Sizes.of(Finished.heldByT0(ORDERS)));
                 } catch (Tables.Damaged atOpening) {
                     found++;
                 }

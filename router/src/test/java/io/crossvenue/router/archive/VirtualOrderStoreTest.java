@@ -3,6 +3,7 @@ package io.crossvenue.router.archive;
 import static io.crossvenue.router.archive.Finished.packed;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Tables;
 import io.crossvenue.virtual.DiskTables;
@@ -38,7 +39,7 @@ class VirtualOrderStoreTest extends OrderStoreContract {
             long kept = after.through() / Finished.version(1);
             assertThat(kept).isBetween(5L, 20L);
             assertThat(after.after(0, 99)).isEqualTo(Finished.range(1, kept));
-            assertThat(after.holding("T0", "C0").netYes()).isEqualTo(Finished.heldByT0(kept));
+            assertThat(after.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(Finished.heldByT0(kept)));
             survivors.add(kept);
         }
         assertThat(survivors).as("some cuts lose orders").contains(5L);
@@ -69,7 +70,7 @@ class VirtualOrderStoreTest extends OrderStoreContract {
                     .allMatch(order ->
                             order.equals(after.byKey(order.key())) && order.equals(after.byNumber(order.number())));
             assertThat(after.ofTraderAfter("T0", 0, 99)).hasSize(6);
-            assertThat(after.holding("T0", "C0").netYes()).isEqualTo(Finished.heldByT0(20));
+            assertThat(after.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(Finished.heldByT0(20)));
         }
     }
 

@@ -14,6 +14,7 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.platform.Host;
@@ -129,7 +130,7 @@ class FeedReaderTest {
     @Test
     void aFollowerThatMayBeBehindReadsOnUntilItHasCaughtUp() {
         for (int size = 1; size <= 4_000; size++) {
-            newest.level(keys.get("OTHER"), true, 5_000, size);
+            newest.level(keys.get("OTHER"), true, 5_000, Sizes.of(size));
         }
         newest.caughtUp(2);
         turn();

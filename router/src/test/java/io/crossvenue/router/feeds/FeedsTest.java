@@ -15,6 +15,7 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Outcome;
@@ -64,7 +65,7 @@ class FeedsTest {
             int shard = random.nextInt(2);
             int price = 100 * (1 + random.nextInt(99));
             long size = random.nextInt(3) == 0 ? 0 : update;
-            venue.level(keys.get(shard == 0 ? "A" : "B"), false, price, size);
+            venue.level(keys.get(shard == 0 ? "A" : "B"), false, price, Sizes.of(size));
             asks.get(shard).compute(price, (unused, old) -> size == 0 ? null : size);
             if (update < 30_000 && random.nextInt(100) == 0) { // The rest is more than one turn applies.
                 venue.caughtUp(update);
@@ -113,7 +114,7 @@ class FeedsTest {
         first.list("A2");
 
         venue.reset(keys.get("MOVED"), FeedSession.SymbolState.OPEN);
-        venue.level(keys.get("MOVED"), false, 4_000, 9);
+        venue.level(keys.get("MOVED"), false, 4_000, 9_00);
         turn();
 
         assertThat(second.book().state()).isEqualTo(Book.State.OPEN);
@@ -178,7 +179,7 @@ class FeedsTest {
         venue.caughtUp(1);
 
         for (int size = 1; size <= FeedQueue.WAITING_MAX; size++) {
-            venue.level(key, false, 4_000, size);
+            venue.level(key, false, 4_000, Sizes.of(size));
         }
         world.runFor(Duration.ofMillis(60));
 
@@ -189,11 +190,11 @@ class FeedsTest {
 
     @Test
     void keysAndPricesOutOfRangeAreIgnored() {
-        venue.level(-1, false, 4_000, 1);
-        venue.level(Integer.MAX_VALUE - 3, false, 4_000, 1);
-        venue.level(99, false, 4_000, 1);
-        venue.level(keys.get("A"), false, (1 << 16) + 4_000, 1);
-        venue.level(keys.get("A"), false, -4_000, 1);
+        venue.level(-1, false, 4_000, 1_00);
+        venue.level(Integer.MAX_VALUE - 3, false, 4_000, 1_00);
+        venue.level(99, false, 4_000, 1_00);
+        venue.level(keys.get("A"), false, (1 << 16) + 4_000, 1_00);
+        venue.level(keys.get("A"), false, -4_000, 1_00);
         venue.reset(99, FeedSession.SymbolState.OPEN);
         turn();
 
@@ -262,7 +263,7 @@ class FeedsTest {
             Ladder ladder = book().side(Side.SELL);
             Map<Integer, Long> levels = new TreeMap<>();
             for (int rank = 0; rank < ladder.depth(); rank++) {
-                levels.put(ladder.price(rank), ladder.size(rank));
+                levels.put(ladder.price(rank), Sizes.whole(ladder.size(rank)));
             }
             return levels;
         }

@@ -46,22 +46,23 @@ import org.junit.jupiter.api.Test;
 class BinaryFormatsTest {
     private static final long AT = 1_800_000_000_000_000L;
     private static final OrderKey KEY = new OrderKey("ann", "C7", "a1");
-    private static final Terms TERMS = new Terms(Side.SELL, Outcome.NO, 100, 4_200, TimeInForce.GTC, 0);
-    private static final Intent INTENT = new Intent(new Listing("elm", "E7", Outcome.YES), 4_300, 60, true, AT + 900);
+    private static final Terms TERMS = new Terms(Side.SELL, Outcome.NO, 100_00, 4_200, TimeInForce.GTC, 0);
+    private static final Intent INTENT =
+            new Intent(new Listing("elm", "E7", Outcome.YES), 4_300, 60_00, true, AT + 900);
     private static final Arrival ARRIVAL = new Arrival(
-            List.of(new Level("elm", 4_300, 428_000, 60)),
+            List.of(new Level("elm", 4_300, 428_000, 60_00)),
             "elm",
-            60,
+            60_00,
             480_000,
-            List.of(new PassedOver("fir", 4_400, 5, PassedOver.Why.CLAIMED)),
+            List.of(new PassedOver("fir", 4_400, 5_00, PassedOver.Why.CLAIMED)),
             0);
-    private static final Execution FILL = new Execution("x9", 4_300, 60, -120, AT + 5, LiquidityFlag.MAKER, null);
+    private static final Execution FILL = new Execution("x9", 4_300, 60_00, -120, AT + 5, LiquidityFlag.MAKER, null);
     private static final CommandBatch ENTRY = new CommandBatch(
             AT,
             List.of(
                     new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false),
                     new Command.Route(1, INTENT),
-                    new Command.Report(1, "K001-1", ChildState.FILLED, 60, List.of(FILL), 0, ""),
+                    new Command.Report(1, "K001-1", ChildState.FILLED, 60_00, List.of(FILL), 0, ""),
                     new OrderEdit.StopOrder(1, Stop.TRADER, "ann", "c1"),
                     new ShardCommand.SkipTo(9)));
     private static final Order ORDER = new Order(
@@ -76,8 +77,8 @@ class BinaryFormatsTest {
             false,
             50,
             Status.CANCELLED,
-            List.of(new Child("K001-1", INTENT, ChildState.FILLED, 60, 60, AT, AT + 7, AT + 7, 0, "")),
-            List.of(new Fill("K001-1", "x9", "elm", 4_300, 60, -120, AT + 7, 3, AT + 5, LiquidityFlag.MAKER)),
+            List.of(new Child("K001-1", INTENT, ChildState.FILLED, 60_00, 60_00, AT, AT + 7, AT + 7, 0, "")),
+            List.of(new Fill("K001-1", "x9", "elm", 4_300, 60_00, -120, AT + 7, 3, AT + 5, LiquidityFlag.MAKER)),
             ARRIVAL,
             List.of(),
             AT,

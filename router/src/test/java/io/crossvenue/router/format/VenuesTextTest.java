@@ -24,15 +24,16 @@ class VenuesTextTest {
     @Test
     void halfACharacterIsStoredAnywhere() {
         for (String text : List.of(ROCKET.substring(0, 1) + ".", ROCKET.substring(1), ROCKET + ROCKET.charAt(0))) {
-            Execution fill = new Execution(text, 5_000, 1, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(text, true, 0));
+            Execution fill =
+                    new Execution(text, 5_000, 1_00, 0, 0, LiquidityFlag.UNKNOWN, new Restatement(text, true, 0));
             VenueReport.Found report = new VenueReport.Found(
-                    text, 0, 0, 0, ChildState.REJECTED, 1, List.of(fill), VenueReport.Trouble.NONE, text);
+                    text, 0, 0, 0, ChildState.REJECTED, 1_00, List.of(fill), VenueReport.Trouble.NONE, text);
             CommandBatch entry = new CommandBatch(
                     1,
                     List.of(
                             new ShardCommand.Alert("alder", text),
                             new Command.Report(
-                                    1, report.childId(), report.state(), 1, report.executions(), 0, report.reason()),
+                                    1, report.childId(), report.state(), 1_00, report.executions(), 0, report.reason()),
                             new HistoryCommand.UnloggedCancel(
                                     "alder", new ListedChild(text, "C", Side.BUY, true, false, 0).childId())));
 
@@ -43,7 +44,7 @@ class VenuesTextTest {
     @Test
     void wholeCharactersStayAndDifferentIdsStayDifferent() {
         assertThat(List.of(ROCKET, ROCKET.substring(0, 1), ROCKET.substring(1)))
-                .extracting(id -> new Execution(id, 5_000, 1, 0).execId())
+                .extracting(id -> new Execution(id, 5_000, 1_00, 0).execId())
                 .containsExactly(ROCKET, "U+D83D", "U+DE80");
     }
 }

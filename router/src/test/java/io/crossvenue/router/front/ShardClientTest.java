@@ -38,7 +38,7 @@ import org.junit.jupiter.api.Test;
 
 /** One front against three scripted replicas. Router 0 leads, and the front is on router 1 unless a test says otherwise. */
 class ShardClientTest {
-    private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 10, 4_000, TimeInForce.GTC, 0);
+    private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 10_00, 4_000, TimeInForce.GTC, 0);
     private static final OrderRef ORDER = new OrderRef.ByKey(new OrderKey("ann", "C0", "a"));
     private static final Call GET = new Call.Get("ann", ORDER);
     private static final Call BOOK = new Call.ShowBook("C0", Outcome.YES);

@@ -13,6 +13,6 @@ class RehearsalTest {
 
         assertThat(result.terms()).isGreaterThanOrEqualTo(7);
         assertThat(result.ordersEnded()).isEqualTo(1_500);
-        assertThat(result.filled()).isGreaterThan(200_000);
+        assertThat(result.filled()).isGreaterThan(200_000_00);
     }
 }

@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
@@ -184,7 +185,7 @@ public final class Answers {
                 .text(Tag.EXEC_ID, execId)
                 .character(Tag.EXEC_TYPE, type.code)
                 .character(Tag.ORD_STATUS, status.code)
-                .number(Tag.LEAVES_QTY, leaves)
+                .text(Tag.LEAVES_QTY, Sizes.text(leaves))
                 .number(Tag.CUM_QTY, 0)
                 .number(Tag.AVG_PX, 0);
     }

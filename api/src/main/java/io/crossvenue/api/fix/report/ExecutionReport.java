@@ -4,6 +4,7 @@ import io.crossvenue.api.fix.request.Codes;
 import io.crossvenue.api.fix.request.Instructions;
 import io.crossvenue.api.fix.session.ReturnAddress;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.fix.FixWriter;
@@ -80,9 +81,9 @@ public record ExecutionReport(
             trade.writeFee(trade.writeFigures(out)
                     .text(Tag.SECONDARY_ORDER_ID, trade.figures().childId()));
         }
-        out.number(Tag.LEAVES_QTY, leaves)
-                .number(Tag.CUM_QTY, filled)
-                .text(Tag.AVG_PX, Dollars.moneyText(filled == 0 ? 0 : (grossMicros + filled / 2) / filled))
+        out.text(Tag.LEAVES_QTY, Sizes.text(leaves))
+                .text(Tag.CUM_QTY, Sizes.text(filled))
+                .text(Tag.AVG_PX, Dollars.moneyText(filled == 0 ? 0 : Sizes.eachMicros(grossMicros, filled)))
                 .micros(Tag.TRANSACT_TIME, atMicros);
         if (text != null) {
             out.text(Tag.TEXT, text);
@@ -93,7 +94,7 @@ public record ExecutionReport(
         out.text(Tag.SYMBOL, contract)
                 .text(Tag.SECURITY_SUB_TYPE, terms.outcome().name())
                 .character(Tag.SIDE, Codes.of(terms.side()))
-                .number(Tag.ORDER_QTY, terms.size())
+                .text(Tag.ORDER_QTY, Sizes.text(terms.size()))
                 .character(Tag.ORD_TYPE, Codes.LIMIT)
                 .text(Tag.PRICE, Dollars.priceText(terms.limit()))
                 .character(Tag.TIME_IN_FORCE, Codes.of(terms.timeInForce()));

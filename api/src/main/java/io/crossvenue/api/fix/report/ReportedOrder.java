@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix.report;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
@@ -348,7 +349,9 @@ public final class ReportedOrder {
     /** With no timeline, a step's figures depend on the state in which it was seen, so its ExecID names that state. */
     private ExecutionReport stepEvent(
             ExecType type, String name, long atMicros, String id, @Nullable String origId, @Nullable String text) {
-        String seen = order.timeline().kept() ? "" : ":" + order.version() + "." + filled + "." + ordStatus().code;
+        String seen = order.timeline().kept()
+                ? ""
+                : ":" + order.version() + "." + Sizes.text(filled) + "." + ordStatus().code;
         return event(type, name + seen, atMicros, id, origId, text);
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix.report;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
@@ -94,7 +95,7 @@ public record Trade(
     }
 
     FixWriter writeFigures(FixWriter out) {
-        return out.number(Tag.LAST_QTY, figures.size())
+        return out.text(Tag.LAST_QTY, Sizes.text(figures.size()))
                 .text(Tag.LAST_PX, Dollars.priceText(figures.price()))
                 .text(Tag.LAST_MKT, figures.venue());
     }
@@ -108,6 +109,6 @@ public record Trade(
     }
 
     private long grossMicros() {
-        return figures.price() * Dollars.MICROS_PER_PRICE_UNIT * size();
+        return Sizes.valueMicros(figures.price(), size());
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.api.fix.request;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Order;
@@ -150,9 +151,9 @@ public record OrderFields(
         Refusal.require(
                 size.signum() > 0
                         && size.stripTrailingZeros().scale() <= 0
-                        && size.compareTo(BigDecimal.valueOf(Terms.SIZE_MAX)) <= 0,
-                "OrderQty(38) must be a whole number from 1 to " + Terms.SIZE_MAX);
-        return size.longValueExact();
+                        && size.compareTo(Sizes.decimal(Terms.SIZE_MAX)) <= 0,
+                "OrderQty(38) must be a whole number from 1 to " + Sizes.text(Terms.SIZE_MAX));
+        return Sizes.of(size);
     }
 
     private int limitPrice() {

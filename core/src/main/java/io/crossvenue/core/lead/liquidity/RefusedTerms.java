@@ -4,6 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Intent;
 import java.util.HashMap;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class RefusedTerms {
             return "";
         }
         boolean offCent = refused.price() % CENT != 0;
-        long least = refused.size() + 1;
+        long least = refused.size() + rules.sizeStep();
         lessons.put(
                 book,
                 new Lesson(
@@ -58,6 +59,6 @@ final class RefusedTerms {
                         time.nowNs()));
         return offCent
                 ? "only prices in whole cents"
-                : "no " + (refused.resting() ? "resting" : "immediate") + " child under " + least;
+                : "no " + (refused.resting() ? "resting" : "immediate") + " child under " + Sizes.text(least);
     }
 }

@@ -14,6 +14,7 @@ import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -302,7 +303,7 @@ public final class ChildRecalls {
         for (Child child : order.unsettledChildren()) {
             if (child.state() != ChildState.WORKING
                     || !child.intent().resting()
-                    || !liquidity.showsAtLeast(order, child.atRisk() / MOVE_SHARE_DIVISOR)
+                    || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / MOVE_SHARE_DIVISOR, Sizes.ONE))
                     || !reachable(order, child)) {
                 continue;
             }

@@ -10,6 +10,7 @@ import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -118,11 +119,11 @@ public final class ChildEnds {
         if (!lesson.isEmpty()) {
             proposals.propose(new ShardCommand.Alert(
                     child.venue(),
-                    "%s: %s rejected %d of %s at %s as invalid, so it now gets %s. Set the listing's terms with 'admin listing'."
+                    "%s: %s rejected %s of %s at %s as invalid, so it now gets %s. Set the listing's terms with 'admin listing'."
                             .formatted(
                                     child.id(),
                                     child.venue(),
-                                    child.intent().size(),
+                                    Sizes.text(child.intent().size()),
                                     order.key().contract(),
                                     Dollars.priceText(child.intent().price()),
                                     lesson)));

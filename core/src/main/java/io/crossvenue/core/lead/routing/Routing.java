@@ -21,6 +21,7 @@ import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -40,8 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides what an order does next: take, rest, fetch its size back, wait or stop. It may be asked at any time. */
 public final class Routing {
-    /** A remainder with nothing to take waits a millisecond for this many contracts, to see what our children left. */
-    private static final long CONTRACTS_PER_MILLISECOND = 50;
+    /** A remainder with nothing to take waits a millisecond for this much size, to see what our children left. */
+    private static final long SIZE_PER_MILLISECOND = Sizes.of(50);
 
     private static final long SECOND_LOOK_MILLIS_MAX = 300;
 
@@ -369,7 +370,7 @@ public final class Routing {
     /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
     private boolean worthAnotherLook(Order order) {
         long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
-        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / CONTRACTS_PER_MILLISECOND)
+        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND)
                 && liquidity.awaitsFeeds(order);
     }
 

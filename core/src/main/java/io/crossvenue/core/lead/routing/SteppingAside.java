@@ -14,6 +14,7 @@ import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -353,8 +354,9 @@ public final class SteppingAside {
         }
         Child open = Objects.requireNonNull(resting.child(child.id()));
         return placement.couldReturn(resting, open)
-                ? QUEUE_EACH_MICROS * Math.min(others, open.atRisk()) + (messagesAreFree ? 0 : CHILD_MICROS)
-                : STRANDED_EACH_MICROS * open.atRisk();
+                ? Sizes.totalMicros(QUEUE_EACH_MICROS, Math.min(others, open.atRisk()))
+                        + (messagesAreFree ? 0 : CHILD_MICROS)
+                : Sizes.totalMicros(STRANDED_EACH_MICROS, open.atRisk());
     }
 
     private boolean isStuck(Book book, Own child) {
@@ -433,6 +435,6 @@ public final class SteppingAside {
 
     /** What the legs save against the limit, plus a little for each contract that they fill. */
     private static long worthMicros(List<Offer> legs, Terms terms) {
-        return Offer.surplusMicros(legs, terms) + FILL_EACH_MICROS * Offer.size(legs);
+        return Offer.surplusMicros(legs, terms) + Sizes.totalMicros(FILL_EACH_MICROS, Offer.size(legs));
     }
 }

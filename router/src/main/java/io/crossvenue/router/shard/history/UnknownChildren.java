@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.history;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.venue.ListedChild;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -36,7 +37,7 @@ final class UnknownChildren {
 
     static String describe(ListedChild child) {
         return child.side().name().toLowerCase(Locale.ROOT) + " " + child.symbol() + ", "
-                + (child.open() ? "live" : "ended") + ", " + child.filled() + " filled";
+                + (child.open() ? "live" : "ended") + ", " + Sizes.text(child.filled()) + " filled";
     }
 
     void add(ListedChild child) {
@@ -66,7 +67,7 @@ final class UnknownChildren {
         }
         long filled = news.stream().mapToLong(ListedChild::filled).sum();
         return count
-                + summary.replace("{filled}", Long.toString(filled))
+                + summary.replace("{filled}", Sizes.text(filled))
                 + news.stream()
                         .limit(NAMED_MAX)
                         .map(child -> child.childId() + " (" + describe(child) + ")")

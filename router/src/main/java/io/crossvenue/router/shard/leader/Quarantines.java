@@ -9,6 +9,7 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.Optional;
@@ -72,8 +73,8 @@ public final class Quarantines {
             if (report.filled() != stray.child().filled()) {
                 term.leader.propose(new ShardCommand.Alert(
                         venue,
-                        report.childId() + ": ended with " + report.filled() + " filled, not "
-                                + stray.child().filled()
+                        report.childId() + ": ended with " + Sizes.text(report.filled()) + " filled, not "
+                                + Sizes.text(stray.child().filled())
                                 + ", but its order is no longer kept, so positions and exports lack that"));
             }
             term.leader.propose(new CorrectionCommand.ForgetStray(report.childId()));
@@ -87,7 +88,7 @@ public final class Quarantines {
                 venue,
                 report.childId(),
                 report.state(),
-                report.filled(),
+                Sizes.text(report.filled()),
                 why);
     }
 

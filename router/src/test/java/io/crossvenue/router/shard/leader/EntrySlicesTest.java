@@ -23,8 +23,8 @@ import org.junit.jupiter.api.Test;
 class EntrySlicesTest {
     @Test
     void aLongBatchIsCutOnlyBetweenParents() {
-        Terms terms = new Terms(Side.BUY, Outcome.YES, 10, 5_000, TimeInForce.IOC, 0);
-        Intent intent = new Intent(new Listing("A", "C0", Outcome.YES), 5_000, 1, false, 0);
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 10_00, 5_000, TimeInForce.IOC, 0);
+        Intent intent = new Intent(new Listing("A", "C0", Outcome.YES), 5_000, 1_00, false, 0);
         List<Command> commands = new ArrayList<>();
         for (int n = 1; n <= 3_000; n++) {
             commands.add(new Command.Submit(

@@ -19,6 +19,7 @@ import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.ChildState;
@@ -194,28 +195,28 @@ public final class LedgerBenchmark {
         number++;
         OrderKey key = new OrderKey("T" + random.nextInt(TRADERS), "C" + number % CONTRACTS, "order-" + number);
         List<Level> seen = VENUES.stream()
-                .map(venue -> new Level(venue, 5_000, 501_750, 400))
+                .map(venue -> new Level(venue, 5_000, 501_750, 400_00))
                 .toList();
         commands.add(new Command.Submit(
                 key,
-                new Terms(Side.BUY, Outcome.YES, size, 5_200, timeInForce, 0),
+                new Terms(Side.BUY, Outcome.YES, Sizes.of(size), 5_200, timeInForce, 0),
                 FRESH,
-                new Arrival(seen, "elm", size, 18_250 * size, List.of(), 0)));
+                new Arrival(seen, "elm", Sizes.of(size), 18_250 * size, List.of(), 0)));
     }
 
     private Command route(long order, long size, boolean resting) {
         Listing listing = new Listing(VENUES.get(random.nextInt(VENUES.size())), "C" + order % CONTRACTS, Outcome.YES);
-        return new Command.Route(order, new Intent(listing, 5_000, size, resting, 0));
+        return new Command.Route(order, new Intent(listing, 5_000, Sizes.of(size), resting, 0));
     }
 
     private Command report(long order, int place, ChildState state, long filled, long last) {
-        Execution fill =
-                new Execution("X" + random.nextLong(1L << 40), 5_000, last, 0, nowMicros, LiquidityFlag.TAKER, null);
+        Execution fill = new Execution(
+                "X" + random.nextLong(1L << 40), 5_000, Sizes.of(last), 0, nowMicros, LiquidityFlag.TAKER, null);
         return new Command.Report(
                 order,
                 OrderIds.child(ids.of(order), place),
                 state,
-                filled,
+                Sizes.of(filled),
                 last == 0 ? List.of() : List.of(fill),
                 0,
                 "");
