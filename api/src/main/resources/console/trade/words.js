@@ -33,6 +33,7 @@ const REASONS = {
   "no-venue": "No venue could be reached.",
   "child-cap": "It reached its cap on children.",
   "kill-switch": "A kill switch was turned on.",
+  lease: "The lease that it was sent under lapsed.",
   "fill-cap": "It reached its cap on fills.",
   "time-up": "Its time for sending children ran out.",
   relisted: "An operator changed the contract's symbols.",

@@ -79,7 +79,12 @@ public final class ApiClient {
             String path,
             String type,
             BodyPublisher body,
-            @Nullable Instant decided) {}
+            @Nullable Instant decided,
+            Duration patience) {
+        Request(String method, String path, String type, BodyPublisher body, @Nullable Instant decided) {
+            this(method, path, type, body, decided, type.equals(CSV) ? UPLOAD : ANSWER);
+        }
+    }
 
     public ApiClient(List<String> routers, String key, @Nullable Path authority) throws IOException {
         this(System.nanoTime(), checked(routers), "Bearer " + key, HttpClients.of(authority));
@@ -155,6 +160,11 @@ public final class ApiClient {
     /** Makes a change. Fields whose value is null are sent so, and the API takes them as left out. */
     public JsonNode call(String method, String path, @Nullable JsonNode body) throws IOException, InterruptedException {
         return json(new Request(method, path, JSON_TYPE, bytes(body), decide()), false);
+    }
+
+    /** A PUT that must leave a silent router quickly. Each attempt is a decision of its own, so none says when it was made. */
+    public void renew(String path, JsonNode body, Duration patience) throws IOException, InterruptedException {
+        json(new Request("PUT", path, JSON_TYPE, bytes(body), null, patience), false);
     }
 
     /** Sends the latest change, or a part of it, in another form. It keeps its date. */
@@ -259,8 +269,11 @@ public final class ApiClient {
                 } else if (problem(answer).has("lost")) {
                     throw new IllegalStateException(trouble);
                 }
-                // An upload's later steps may still be missing, so it is repeated.
-                partly = problem(answer).has("shardsWithIt") && !request.type().equals(CSV) ? trouble : partly;
+                // The routers spread an edit of the desk by themselves. An upload's later steps, or a trader's change,
+                // need the repeat.
+                boolean spreads = request.path().startsWith("/v1/admin/")
+                        && !request.type().equals(CSV);
+                partly = problem(answer).has("shardsWithIt") && spreads ? trouble : partly;
                 // A balancer may say 503 of a request that it had passed on.
                 inDoubt |= change
                         && status >= 500
@@ -298,7 +311,7 @@ public final class ApiClient {
 
     private HttpRequest build(Request request) {
         HttpRequest.Builder builder = HttpRequest.newBuilder(URI.create(routers.get(current) + request.path()))
-                .timeout(request.type().equals(CSV) ? UPLOAD : ANSWER)
+                .timeout(request.patience())
                 .headers("Authorization", authorization, "Content-Type", request.type())
                 .method(request.method(), request.body());
         if (request.decided() != null) {

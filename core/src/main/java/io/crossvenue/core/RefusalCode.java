@@ -13,6 +13,7 @@ public enum RefusalCode {
 
     CONFLICT(Kind.CONFLICT),
     ID_IN_USE(Kind.CONFLICT),
+    ID_CANCELLED(Kind.CONFLICT),
     ORDER_ENDED(Kind.CONFLICT),
     NOT_AMENDABLE(Kind.CONFLICT),
     BELOW_FILLED(Kind.CONFLICT),
@@ -28,6 +29,7 @@ public enum RefusalCode {
     DISTANCE_LIMIT(Kind.NOT_ALLOWED),
     CONTRACT_CLOSED(Kind.NOT_ALLOWED),
     NOT_LISTED(Kind.NOT_ALLOWED),
+    NO_LEASE(Kind.NOT_ALLOWED),
 
     TOO_FAST(Kind.TOO_FAST),
     TOO_MANY(Kind.TOO_FAST),

@@ -63,6 +63,7 @@ class HeldUpRequestsTest {
     /** Their targets' state decides, so only their age refuses them. {@code PlacementCallsTest} overtakes the last. */
     private static final List<Call> LAPSING = List.of(
             new Call("submitOrder", TERMS + "'clientOrderId':'held'}", ""),
+            new Call("renewLease", "{'ttlMs':60000}", "held"),
             new Call("resumeOrder", "", "QUOTE"),
             new Call("settleChild", "{'note':'a drill','fills':[]}", "QUOTE-1"),
             new Call("waiveVenue", "", "alder"),
@@ -72,6 +73,7 @@ class HeldUpRequestsTest {
 
     private static final List<Call> AGELESS = List.of(
             new Call("cancelOrder", "", "SPARE"),
+            new Call("cancelOrders", "", "?contract=C18"),
             new Call("sendBatch", "{'cancel':[{'orderId':'SPARE'}]}", ""),
             new Call("revokeKey", "", "T1 KEY"),
             new Call("revokeAllKeys", "", "T4"),
@@ -201,7 +203,7 @@ class HeldUpRequestsTest {
     private static Socket send(int router, Call call) {
         String route = ROUTES.get(call.id);
         for (String argument : call.arguments.split(" ", -1)) {
-            route = route.replaceFirst("\\{.*?}", named(argument));
+            route = argument.startsWith("?") ? route + argument : route.replaceFirst("\\{.*?}", named(argument));
         }
         String body = named(call.body).replace('\'', '"');
         String key = route.contains("/admin/") ? CLUSTER.info().operatorKey() : CLUSTER.key(0);

@@ -115,6 +115,16 @@ class HttpApiTest {
                 .containsExactly(404, 202, 201);
         assertThat(terminal.ok("requote " + resting + "=3@0.20 --as T0")).contains("saved");
         api.call(202, trader, "cancelOrder", "", resting);
+        api.call(200, trader, "renewLease", "{'ttlMs':60000}", "bot");
+        api.call(
+                201,
+                trader,
+                "submitOrder",
+                order("leased", "C8", 10, "0.02", "gtc").replace("}", ",'lease':'bot'}"));
+        api.call(202, trader, "cancelOrders", "", "contract=C8&clientOrderId=leased");
+        api.call(202, trader, "cancelOrders", "", "contract=C8&clientOrderId=unsent");
+        api.call(200, trader, "cancelOrders", "", "contract=C0&clientOrderId=split");
+        api.call(202, trader, "cancelOrders", "", "contract=C8&side=sell&account=a");
         api.call(200, trader, "listOrders", "", "limit=1");
         assertThat(api.call(200, trader, "searchContracts", "", "q=c1")
                         .at("/contracts/0/name")

@@ -3,8 +3,10 @@ package io.crossvenue.server;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
+import io.crossvenue.client.trade.CancelOrdersCommand;
 import io.crossvenue.client.trade.ExplainCommand;
 import io.crossvenue.client.trade.ExportCommand;
+import io.crossvenue.client.trade.LeaseCommand;
 import io.crossvenue.client.trade.ListCommand;
 import io.crossvenue.client.trade.MarketCommands;
 import io.crossvenue.client.trade.OrderCommands;
@@ -48,7 +50,8 @@ public final class Crossvenue implements Supplier<CommandLine> {
             OrderCommands.Sell.class,
             OrderCommands.Amend.class,
             RequoteCommand.class,
-            OrderCommands.Cancel.class,
+            CancelOrdersCommand.class,
+            LeaseCommand.class,
             ListCommand.class,
             WatchCommand.class,
             ExplainCommand.class,

@@ -12,8 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bodyBytesMax, Work work) {
     /** These carry their caller's name to a leader, which checks the key itself. */
-    private static final Set<String> CHECKED_BY_LEADER =
-            Set.of("submitOrder", "cancelOrder", "amendOrder", "getOrder", "listOrders", "explainOrder", "setKill");
+    private static final Set<String> CHECKED_BY_LEADER = Set.of(
+            "submitOrder",
+            "cancelOrder",
+            "cancelOrders",
+            "renewLease",
+            "amendOrder",
+            "getOrder",
+            "listOrders",
+            "explainOrder",
+            "setKill");
 
     /** With no leader, health tells only what needs no key. The fault hooks are for drills, and must undo their own faults. */
     private static final Set<String> FOR_OUTAGES =
@@ -22,6 +30,11 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
     /** Whether the router must first make sure that it has not missed the key's revocation. */
     boolean confirmsKey() {
         return access != Access.ANYONE && !CHECKED_BY_LEADER.contains(id) && !FOR_OUTAGES.contains(id);
+    }
+
+    /** Any other change is refused if its URL has a query. */
+    boolean changeTakesQuery() {
+        return id.equals("cancelOrders");
     }
 
     /** Who may make a call. */

@@ -122,7 +122,7 @@ final class OrderCalls {
         return new OrderRef.ById(call.path("orderId"));
     }
 
-    private static CompletableFuture<HttpAnswer> answer(HttpCall call, int status, Order order) {
+    static CompletableFuture<HttpAnswer> answer(HttpCall call, int status, Order order) {
         return written(call, List.of(order), () -> HttpAnswer.json(status, order, OrderJson::order));
     }
 

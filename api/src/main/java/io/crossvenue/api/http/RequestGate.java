@@ -287,10 +287,10 @@ final class RequestGate implements Handler<RoutingContext> {
             }
         }
 
-        /** No change takes a parameter, and ignoring one could do what its caller did not mean. */
+        /** Ignoring a change's parameter could do what its caller did not mean. */
         private void requireNoQuery() {
             String query = request.query();
-            if (query != null && !query.isEmpty()) {
+            if (query != null && !query.isEmpty() && !operation.changeTakesQuery()) {
                 throw new Problem(
                         RefusalCode.INVALID,
                         "this call takes no parameters in its URL, but has " + Words.quoted(query));

@@ -110,6 +110,13 @@ final class Routes {
                 DELETE,
                 "/v1/orders/:orderId",
                 new Operation("cancelOrder", Access.TRADER, null, BODY_BYTES_MAX, bare(orders::cancel)));
+        CancelCalls cancels = new CancelCalls(apiThread.front());
+        add(DELETE, ORDERS, new Operation("cancelOrders", Access.TRADER, null, BODY_BYTES_MAX, bare(cancels::cancel)));
+        // Nor is a renewal, or a full router would cancel the orders of every bot.
+        add(
+                PUT,
+                "/v1/leases/:name",
+                new Operation("renewLease", Access.TRADER, null, BODY_BYTES_MAX, cancels::renewLease));
         trader(PATCH, "/v1/orders/:orderId", "amendOrder", orders::amend);
         OrderBatch batch = new OrderBatch(apiThread.front(), capacity.requests());
         add(POST, "/v1/batch", new Operation("sendBatch", Access.TRADER, null, BODY_BYTES_MAX, batch::send));

@@ -44,7 +44,8 @@ public final class OrderJson {
             "workForMs",
             "venues",
             "postOnly",
-            "account");
+            "account",
+            "lease");
 
     private OrderJson() {}
 
@@ -84,6 +85,9 @@ public final class OrderJson {
         }
         if (body.has("account")) {
             options = options.withAccount(body.text("account"));
+        }
+        if (body.has("lease")) {
+            options = options.withLease(body.text("lease"));
         }
         if (body.has("venues")) {
             options = options.withVenues(body.texts("venues"));
@@ -160,7 +164,7 @@ public final class OrderJson {
         if (options.postOnly()) {
             out.flag("postOnly", true);
         }
-        out.textIfAny("account", options.account());
+        out.textIfAny("account", options.account()).textIfAny("lease", options.lease());
     }
 
     static void result(JsonOut out, long filled, long feesMicros, long averageNetMicros) {

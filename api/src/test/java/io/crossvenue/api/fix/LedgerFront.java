@@ -2,6 +2,8 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -216,7 +218,7 @@ final class LedgerFront implements Front {
 
     /** Its order gets an id that is short enough to write out, such as K001. */
     private static Command untagged(OrderKey key, Terms terms) {
-        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false);
+        return new Command.Submit(key, terms, CHECKED, Arrival.UNSEEN, true, false, 0);
     }
 
     private void publish(Order order) {
@@ -365,6 +367,21 @@ final class LedgerFront implements Front {
             apply(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "", cancelId));
             return new Accepted(find(viewer, ref), !order.isFinal());
         });
+    }
+
+    @Override
+    public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
+        throw new AssertionError("only tests of a cluster cancel by id");
+    }
+
+    @Override
+    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+        throw new AssertionError("only tests of a cluster cancel all");
+    }
+
+    @Override
+    public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
+        throw new AssertionError("only tests of a cluster have leases");
     }
 
     @Override

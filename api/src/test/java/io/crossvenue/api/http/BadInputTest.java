@@ -47,7 +47,10 @@ class BadInputTest {
                         assertThat(SERVER.call(method, url + "?outcome=no", ScriptedFront.OPERATOR, ORDER)
                                         .body())
                                 .as(path)
-                                .contains("takes no parameters");
+                                .contains(
+                                        method.equals("DELETE") && path.equals("/v1/orders")
+                                                ? "takes no body"
+                                                : "takes no parameters");
                     }
                     if (!method.equals("GET") && !call.has("requestBody")) {
                         assertThat(SERVER.call(method, url, ScriptedFront.OPERATOR, "{\"size\":1}")
@@ -141,11 +144,31 @@ class BadInputTest {
             GET | /v1/fills?from=monday        | 400 | from must be an RFC 3339 time
             GET | /v1/stream                   | 400 | is a WebSocket
             GET | /v2/orders                   | 404 | nothing at this path
+            DELETE | /v1/orders?outcome=no       | 400 | unknown parameter 'outcome'
+            DELETE | /v1/orders?contract=        | 400 | must have a name and a value
+            DELETE | /v1/orders?side=buy&account | 400 | must have a name and a value
+            DELETE | /v1/orders?&                | 400 | must have a name and a value
+            DELETE | /v1/orders?side=yes         | 400 | side must be one of buy, sell
+            DELETE | /v1/orders?side=buy&side=buy | 400 | more than once
+            DELETE | /v1/orders?clientOrderId=a  | 400 | only with its contract
+            DELETE | /v1/orders?contract=C0&clientOrderId=a&side=buy | 400 | takes no side
+            DELETE | /v1/orders/                 | 404 | empty
             GET | /%2e%2e/openapi.json         | 404 | nothing at this path
             PUT | /v1/orders                   | 405 | does not take this method
             """)
     void aBadUrlIsRefusedWithItsCause(String method, String path, int status, String cause) throws IOException {
         assertProblem(SERVER.call(method, path, ALICE, ""), status, cause);
+    }
+
+    /** A script's unset variable leaves this, and must not cancel everything. */
+    @Test
+    void aCancelWithAnEmptyQueryIsRefused() throws IOException {
+        try (Socket socket =
+                SERVER.raw("DELETE /v1/orders? HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer "
+                        + ALICE + "\r\n\r\n")) {
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
+                    .startsWith("HTTP/1.1 400");
+        }
     }
 
     @Test

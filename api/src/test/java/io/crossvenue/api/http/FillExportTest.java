@@ -296,6 +296,7 @@ class FillExportTest {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE);
+                ChangeDate.NONE,
+                0);
     }
 }

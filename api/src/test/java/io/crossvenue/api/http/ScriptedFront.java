@@ -3,6 +3,8 @@ package io.crossvenue.api.http;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -128,7 +130,8 @@ final class ScriptedFront implements Front {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE);
+                ChangeDate.NONE,
+                0);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {
@@ -285,6 +288,21 @@ final class ScriptedFront implements Front {
     @Override
     public boolean anyLeaderInReach() {
         return ready;
+    }
+
+    @Override
+    public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
+        return CompletableFuture.completedFuture(new CancelledById(null, 1));
+    }
+
+    @Override
+    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+        return CompletableFuture.completedFuture(null);
+    }
+
+    @Override
+    public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
+        return CompletableFuture.completedFuture(null);
     }
 
     @Override

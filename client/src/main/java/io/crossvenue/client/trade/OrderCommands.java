@@ -25,13 +25,13 @@ import picocli.CommandLine.Parameters;
 /** Sending, cancelling and amending an order. Each waits a little for the result, and prints the order. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 public final class OrderCommands {
-    private static final Duration WAIT = Duration.ofSeconds(10);
+    static final Duration WAIT = Duration.ofSeconds(10);
 
     /** Shorter than the time for which the client repeats a call, so that its last attempts get a final answer. */
     private static final Duration ENTER_WITHIN = Duration.ofSeconds(10);
 
-    private static final long POLL_MILLIS = 50;
-    private static final String ORDERS = "/v1/orders";
+    static final long POLL_MILLIS = 50;
+    static final String ORDERS = "/v1/orders";
     private static final Pattern ID_USED = Pattern.compile("already used by order (\\S+),");
 
     /** Another run has a deadline of its own, and its submit lapses 30 s after it began. */
@@ -49,7 +49,7 @@ public final class OrderCommands {
     @Command(name = "sell", description = "Sell, at the best prices across the venues.")
     public static final class Sell extends Submit {}
 
-    /** Cancels. */
+    /** An operator's cancel. It has no {@code --all}, which would reach only the operator's own orders. */
     @Command(name = "cancel", description = "Cancel an order. It may still fill.")
     public static final class Cancel extends Waiting {
         @Parameters(
@@ -128,6 +128,10 @@ public final class OrderCommands {
         @Nullable
         String givenEnterBy;
 
+        @Option(names = "--lease", paramLabel = "NAME", description = "Cancel it when this lease lapses; see 'lease'.")
+        @Nullable
+        String lease;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             String lifetime = Objects.requireNonNullElse(timeInForce, expireAt == null ? "ioc" : "gtd");
@@ -136,7 +140,8 @@ public final class OrderCommands {
                     .body(name())
                     .put("clientOrderId", id)
                     .put("timeInForce", lifetime)
-                    .put("expireAt", expireAt);
+                    .put("expireAt", expireAt)
+                    .put("lease", lease);
             String enterBy = givenEnterBy != null
                     ? givenEnterBy
                     : api.now().plus(ENTER_WITHIN).toString();
@@ -199,7 +204,7 @@ public final class OrderCommands {
         return ORDERS + "/" + ApiClient.escape(orderId);
     }
 
-    private static boolean isFinal(JsonNode order) {
+    static boolean isFinal(JsonNode order) {
         return Words.choice("status", order.path("status").asText(), Status.class)
                 .isFinal();
     }

@@ -36,12 +36,13 @@ public final class OrderView {
                 + (order.has("workForMs") ? ", works for {workForMs} ms" : "")
                 + (order.path("postOnly").asBoolean() ? ", post only" : "")
                 + (order.has("venues") ? ", only on {venues}" : "")
-                + (order.has("account") ? ", account {account}" : "");
+                + (order.has("account") ? ", account {account}" : "")
+                + (order.has("lease") ? ", lease {lease}" : "");
     }
 
     /** A column for each option that any of these orders has. */
     static String optionColumns(JsonNode orders) {
-        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account")
+        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account", "lease")
                 .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
                 .map(option -> " " + option)
                 .collect(Collectors.joining());

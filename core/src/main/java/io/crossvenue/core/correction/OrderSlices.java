@@ -80,6 +80,7 @@ public final class OrderSlices {
                 order.timeline(),
                 words,
                 order.trimmed(),
-                order.amendedAt());
+                order.amendedAt(),
+                order.decidedAtMicros());
     }
 }

@@ -26,6 +26,7 @@ public final class OrderFormat {
     private static final int TRIMMED = 2;
     private static final int ID_HASHES = 4;
     private static final int AMENDED_AT = 8;
+    private static final int DECIDED_AT = 16;
 
     private OrderFormat() {}
 
@@ -67,7 +68,8 @@ public final class OrderFormat {
                 .code((order.unanswered() ? UNANSWERED : 0)
                         | (trimmed ? TRIMMED : 0)
                         | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
-                        | (dated ? AMENDED_AT : 0));
+                        | (dated ? AMENDED_AT : 0)
+                        | (order.decidedAtMicros() == 0 ? 0 : DECIDED_AT));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -92,6 +94,9 @@ public final class OrderFormat {
         if (dated) {
             RequestFormat.date(out, order.amendedAt());
         }
+        if (order.decidedAtMicros() != 0) {
+            out.time(order.decidedAtMicros(), base);
+        }
     }
 
     public static Order read(ByteReader in) {
@@ -107,7 +112,8 @@ public final class OrderFormat {
         Terms amending = in.optional(RequestFormat::terms);
         Stop stop = StoredCodes.STOP.readOptional(in);
         int flags = in.code();
-        ByteReader.require(flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT), "an order has an unknown flag");
+        ByteReader.require(
+                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT), "an order has an unknown flag");
         return new Order(
                 id,
                 number,
@@ -136,7 +142,8 @@ public final class OrderFormat {
                 new Timeline(version - in.number(), in.list(from -> step(from, base, version)), in.text()),
                 in.list(ChildFormat::word),
                 (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in, (flags & ID_HASHES) != 0),
-                (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in));
+                (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in),
+                (flags & DECIDED_AT) == 0 ? 0 : in.time(base));
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

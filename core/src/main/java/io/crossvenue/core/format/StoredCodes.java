@@ -48,7 +48,7 @@ public final class StoredCodes {
             Stop.class,
             "TRADER NO_LIQUIDITY NO_VENUE CHILD_CAP TIME_UP SETTLED FILL_CAP KILL_SWITCH RELISTED EXPIRY"
                     + " CONTRACT_CLOSED OPERATOR OWN_ORDER_AHEAD VENUES_LEFT_OUT VENUES_HALTED VENUE_UNAVAILABLE"
-                    + " LISTING_TERMS");
+                    + " LISTING_TERMS LEASE");
     public static final EnumCodes<Hold> HOLD = new EnumCodes<>(
             Hold.class,
             "NOT_LISTED NO_VENUE VENUES_HALTED VENUES_REJECTING BELOW_MIN_SIZE NO_PRICE VENUES_BUSY CHILD_CAP"

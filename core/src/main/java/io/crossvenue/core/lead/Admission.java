@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
@@ -50,18 +51,18 @@ final class Admission {
         List<Book> books = booksOf(key.contract(), terms);
         rate(key.trader());
         if (proposals.ledger().orders().openCount() >= OPEN_ORDERS_MAX) {
-            throw new Refusal(Kind.UNAVAILABLE, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
+            throw new Refusal(RefusalCode.NO_CAPACITY, "this shard already has " + OPEN_ORDERS_MAX + " open orders");
         }
         if (proposals.ledger().orders().finishedCount() >= FINISHED_ORDERS_MAX) {
-            throw new Refusal(Kind.UNAVAILABLE, "this shard's archive of finished orders is behind");
+            throw new Refusal(RefusalCode.NO_CAPACITY, "this shard's archive of finished orders is behind");
         }
         check(key, terms, books);
         if (!any(books, this::inContact)) {
-            throw new Refusal(Kind.UNAVAILABLE, "no venue that lists " + key.contract() + " is in contact");
+            throw new Refusal(RefusalCode.NO_VENUE, "no venue that lists " + key.contract() + " is in contact");
         }
         if (waiting.getAsInt() >= WAITING_ORDERS_MAX && outOfMessages(books)) {
             throw new Refusal(
-                    Kind.UNAVAILABLE, "the venues that list " + key.contract() + " are at their message limits");
+                    RefusalCode.NO_CAPACITY, "the venues that list " + key.contract() + " are at their message limits");
         }
     }
 
@@ -81,13 +82,13 @@ final class Admission {
     private void check(OrderKey key, Terms terms, List<Book> books) {
         if (Market.closed(books)) {
             throw new Refusal(
-                    Kind.NOT_ALLOWED,
+                    RefusalCode.CONTRACT_CLOSED,
                     "contract " + key.contract() + " is closed"
                             + (terms.options().venues().isEmpty() ? "" : " on the chosen venues"));
         }
         if (!any(books, book -> book.state() != Book.State.UNLISTED)) {
             throw new Refusal(
-                    Kind.NOT_ALLOWED,
+                    RefusalCode.NOT_LISTED,
                     (terms.options().venues().isEmpty() ? "no venue" : "none of the chosen venues") + " lists contract "
                             + key.contract());
         }
@@ -99,7 +100,7 @@ final class Admission {
 
     List<Book> booksOf(String contract, Terms terms) {
         if (proposals.ledger().desk().contract(contract) == null) {
-            throw new Refusal(Kind.INVALID, "unknown contract '" + contract + "'");
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + contract + "'");
         }
         for (String venue : terms.options().venues()) {
             Refusal.require(

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.liquidity.MarketMemory;
 import io.crossvenue.core.lead.liquidity.MarketPrice;
@@ -43,7 +44,7 @@ final class DistanceCheck {
     private static void requireNear(int market, Terms terms, int allowed) {
         if (terms.side().cost(terms.limit() - market) > allowed) {
             throw new Refusal(
-                    Refusal.Kind.NOT_ALLOWED,
+                    RefusalCode.DISTANCE_LIMIT,
                     "limit is further than " + Dollars.priceText(allowed) + " from the market at "
                             + Dollars.priceText(market));
         }

@@ -7,7 +7,7 @@ import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stops the orders that a kill switch covers, a few at a time. The ledger's sweep goes by age, and misses none. A faster
+ * Stops the orders that a kill switch or a mass cancel covers, a few at a time. The ledger's sweep goes by age, and misses none. A faster
  * search runs ahead of it, and once that has been through the book, the orders nearest the market go first.
  */
 final class KillSwitches {
@@ -23,6 +23,7 @@ final class KillSwitches {
     private boolean searching = true;
     private boolean underWay;
     private boolean inStep;
+    private boolean sweepsTurn;
 
     KillSwitches(Proposals proposals, PacedJobs jobs, NearestFirst found) {
         this.proposals = proposals;
@@ -52,7 +53,11 @@ final class KillSwitches {
     }
 
     private boolean step() {
-        if (searching) {
+        // The search may be past a new cancel's orders, and bots cancel too often for it to start again each time.
+        sweepsTurn = !sweepsTurn;
+        if (sweepsTurn && proposals.ledger().kills().cancelShares()) {
+            sweep();
+        } else if (searching) {
             search();
         } else if (found.isEmpty()) {
             sweep();

@@ -235,14 +235,18 @@ public final class Leader {
         return known;
     }
 
-    /** Plans a new order's first children at once, so that they share its entry. */
     public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
+        return submit(key, terms, checked, 0);
+    }
+
+    /** Plans a new order's first children at once, so that they share its entry. */
+    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros) {
         time.hold();
         try {
             admission.submit(key, terms);
             SteppingAside.Choice choice = routing.survey.choose(key.contract(), terms);
             Arrival arrival = routing.survey.arrival(key.contract(), terms, choice);
-            proposals.propose(new Command.Submit(key, terms, checked, arrival));
+            proposals.propose(new Command.Submit(key, terms, checked, arrival, decidedAtMicros));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
             routing.arrive(number, choice);
             decisions.made(number);

@@ -25,6 +25,7 @@ public sealed interface Command
                 Command.Route,
                 Command.Report,
                 Command.Amend,
+                CancelCommand,
                 CorrectionCommand,
                 DeskCommand,
                 HistoryCommand,
@@ -39,11 +40,23 @@ public sealed interface Command
      *
      * @param keepsTimeline false in older logs, whose orders must come out the same from a replay as from a snapshot
      * @param tagged its id carries the tag of its key; false in older logs
+     * @param decidedAtMicros see {@link io.crossvenue.core.order.Order}
      */
-    record Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, boolean keepsTimeline, boolean tagged)
+    record Submit(
+            OrderKey key,
+            Terms terms,
+            Checked checked,
+            Arrival arrival,
+            boolean keepsTimeline,
+            boolean tagged,
+            long decidedAtMicros)
             implements Command {
         public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival) {
-            this(key, terms, checked, arrival, true, true);
+            this(key, terms, checked, arrival, 0);
+        }
+
+        public Submit(OrderKey key, Terms terms, Checked checked, Arrival arrival, long decidedAtMicros) {
+            this(key, terms, checked, arrival, true, true, decidedAtMicros);
         }
 
         @Override

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -10,7 +11,7 @@ import io.crossvenue.core.order.Stop;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The part of a ledger that stops the orders which a kill switch covers. */
+/** The part of a ledger that stops the orders which a kill switch or a mass cancel covers. */
 final class KillSweeper {
     /** A slice of a sweep looks at no more orders than this, however few of them its switch covers. */
     private static final int VISITS_MAX = 4_000;
@@ -35,6 +36,15 @@ final class KillSweeper {
         KillSweeps before = kills;
         kills = new KillSweeps(true, kills.sweeps(), kills.lossesSliced() || slice.losses());
         return !kills.equals(before);
+    }
+
+    /** Covers no order that enters later. */
+    void cancel(MassCancel cancel) {
+        String trader = cancel.orders().trader();
+        if (ledger.orders().indexesOf(trader).openAbove(0) != SortedLongs.NONE) {
+            kills = kills.plus(
+                    new KillSweeps.Sweep(new Kill(Kill.Scope.TRADER, trader), "", 0, ledger.lastNumber(), cancel));
+        }
     }
 
     /** History was lost, so every open order is stopped. */
@@ -118,7 +128,7 @@ final class KillSweeper {
                 break;
             } else {
                 number = next.number();
-                if (sweep.kill().covers(next.key()) && ledger.stop(next, Stop.KILL_SWITCH, sweep.by(), atMicros)) {
+                if (sweep.covers(next) && ledger.stop(next, sweep.reason(), sweep.by(), atMicros)) {
                     stops++;
                 }
             }

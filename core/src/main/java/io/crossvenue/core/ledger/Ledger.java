@@ -4,6 +4,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.desk.Desk;
@@ -55,6 +56,7 @@ public final class Ledger {
     private final Map<String, LastMarket> markets = new LinkedHashMap<>();
     private final DeskRevisions revisions;
     private final KillSweeper sweeper;
+    private final StandingCancels cancels;
     private final LateNews late;
     private List<Note> alerts;
     private long lastNumber;
@@ -106,7 +108,8 @@ public final class Ledger {
                         LedgerRules.UP_TO_0_3,
                         List.of(),
                         List.of(),
-                        List.of()),
+                        List.of(),
+                        null),
                 listener);
     }
 
@@ -128,6 +131,7 @@ public final class Ledger {
         sessions = new FixSessions(state.sessions());
         refusedNames = new RefusedNames(state.refusedNames());
         tombstones = new Tombstones(state.tombstones());
+        cancels = new StandingCancels(Objects.requireNonNullElse(state.cancels(), StandingCancels.State.NONE));
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
         history = new HistoryIntegrity(
@@ -175,7 +179,8 @@ public final class Ledger {
                 rules,
                 desk().stops(),
                 List.copyOf(markets.values()),
-                refusedNames.all());
+                refusedNames.all(),
+                cancels.state());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -255,6 +260,10 @@ public final class Ledger {
 
     public Tombstones tombstones() {
         return tombstones;
+    }
+
+    public StandingCancels cancels() {
+        return cancels;
     }
 
     public KillSweeps kills() {
@@ -377,6 +386,7 @@ public final class Ledger {
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
         tombstones.requireNone(key, terms);
+        cancels.checkSubmit(key, terms, atMicros);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;
@@ -405,7 +415,8 @@ public final class Ledger {
                 submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE));
+                ChangeDate.NONE,
+                submit.decidedAtMicros()));
         return true;
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
@@ -40,7 +41,8 @@ public record LedgerState(
         LedgerRules rules,
         List<DeskStop> stops,
         List<LastMarket> markets,
-        List<RefusedNames.Name> refusedNames) {
+        List<RefusedNames.Name> refusedNames,
+        StandingCancels.@Nullable State cancels) {
     public LedgerState {
         refusedNames = Objects.requireNonNullElse(refusedNames, List.of());
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
@@ -70,6 +72,7 @@ public record LedgerState(
                 rules,
                 stops,
                 markets,
-                refusedNames);
+                refusedNames,
+                cancels);
     }
 }

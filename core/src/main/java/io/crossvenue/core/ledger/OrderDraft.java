@@ -100,7 +100,8 @@ final class OrderDraft extends TradeDraft {
                 timeline,
                 words(),
                 trimmed,
-                amendedAt));
+                amendedAt,
+                old.decidedAtMicros()));
     }
 
     private Status status(boolean settled, long free) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     and new prices that wait for their fills
  * @param hold why some of it is at no venue
  * @param amendedAt the date of its newest amendment
+ * @param decidedAtMicros the earliest that its trader may have decided on it; 0 if that is not known
  */
 public record Order(
         String id,
@@ -50,7 +51,8 @@ public record Order(
         Timeline timeline,
         List<VenueWord> words,
         Trimmed trimmed,
-        ChangeDate amendedAt) {
+        ChangeDate amendedAt,
+        long decidedAtMicros) {
 
     /** An order may have this many fills, or half as many children, however short memory is. */
     public static final int FILLS_ASSURED = 10_000;
@@ -223,7 +225,8 @@ public record Order(
                 other,
                 words,
                 rest,
-                amendedAt);
+                amendedAt,
+                decidedAtMicros);
     }
 
     public OrderKey keyOf(Amendment amendment) {

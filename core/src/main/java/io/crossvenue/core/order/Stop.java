@@ -33,7 +33,9 @@ public enum Stop {
     /** An immediate order found size within its limit on a venue that is off, away or rejecting, or busy for too long. */
     VENUE_UNAVAILABLE(Status.CANCELLED),
     /** An immediate order found size within its limit that a fee, a tick or a least size rules out. */
-    LISTING_TERMS(Status.CANCELLED);
+    LISTING_TERMS(Status.CANCELLED),
+    /** The lease that it was sent under has lapsed. */
+    LEASE(Status.CANCELLED);
 
     private final Status unlessFilled;
 
@@ -47,6 +49,11 @@ public enum Stop {
 
     /** Whether the order must trade no more. The other reasons only keep it from having more children. */
     public static boolean revokes(@Nullable Stop stop) {
-        return stop == TRADER || stop == OPERATOR || stop == KILL_SWITCH || stop == EXPIRY || stop == RELISTED;
+        return stop == TRADER
+                || stop == OPERATOR
+                || stop == KILL_SWITCH
+                || stop == LEASE
+                || stop == EXPIRY
+                || stop == RELISTED;
     }
 }

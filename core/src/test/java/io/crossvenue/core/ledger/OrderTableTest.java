@@ -201,7 +201,8 @@ class OrderTableTest {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE);
+                ChangeDate.NONE,
+                0);
     }
 
     private void put(Order order) {

@@ -73,7 +73,8 @@ class SpentIdsTest {
                         new Command.Checked(0, Holding.NONE),
                         first.arrival(),
                         false,
-                        false),
+                        false,
+                        0),
                 0);
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
         number = 2;

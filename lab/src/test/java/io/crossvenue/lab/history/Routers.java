@@ -34,6 +34,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Options;
+import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
 import io.crossvenue.router.AnswerOptions;
@@ -337,7 +338,20 @@ final class Routers {
 
     /** Asks a running router, and waits for its answer. */
     <T> T ask(Function<Front, CompletableFuture<T>> call) {
-        return result(running().findFirst().orElseThrow().send(call));
+        return result(send(call));
+    }
+
+    <T> CompletableFuture<T> send(Function<Front, CompletableFuture<T>> call) {
+        return running().findFirst().orElseThrow().send(call);
+    }
+
+    /** Of two shards on five routers: the routers that hold this one and not the other, which are a majority of it. */
+    List<Node> majorityOnlyOf(int shard) {
+        Placement placement = settings.apply(0).membership().firstPlacement();
+        return placement.replicasOf(shard).stream()
+                .filter(id -> !placement.replicasOf(1 - shard).contains(id))
+                .map(nodes::get)
+                .toList();
     }
 
     <T> T result(CompletableFuture<T> answer) {
@@ -346,9 +360,13 @@ final class Routers {
     }
 
     Refusal.Kind refusal(CompletableFuture<?> answer) {
+        return refused(answer).kind();
+    }
+
+    Refusal refused(CompletableFuture<?> answer) {
         Throwable failure = result(answer.handle((value, thrown) -> thrown));
         assertThat(failure).hasCauseInstanceOf(Refusal.class);
-        return ((Refusal) failure.getCause()).kind();
+        return (Refusal) failure.getCause();
     }
 
     Order order(String clientOrderId) {

@@ -1,6 +1,8 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.StoredAs;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
@@ -40,6 +42,15 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call, Write {}
+
+    /** Answered as a {@link Cancel} is, or with {@link Notice.Barred} if no order has the key. */
+    record CancelOrBar(OrderKey key) implements Call, Write {}
+
+    /** For each shard that may have such orders. Answered with {@link Notice.Saved}. */
+    record CancelAll(OrderSelection orders) implements Call, Write {}
+
+    /** For every shard. Answered with {@link Notice.Saved}. */
+    record RenewLease(Lease lease) implements Call, Write {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Amend(String owner, OrderRef order, Amendment amendment) implements Call, Write {}

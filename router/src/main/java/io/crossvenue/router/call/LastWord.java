@@ -4,6 +4,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -12,7 +13,10 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -23,9 +27,9 @@ import java.util.function.Predicate;
  */
 public record LastWord(Timing timing, long nowMicros) {
     /** Two routers' readings of the cluster's clock differ by less, even while they hear different clocks. */
-    static final long TOLERANCE_MICROS = 150_000;
+    public static final long TOLERANCE_MICROS = 150_000;
     /** Two dates usually err by less between them. A kernel notes a packet's arrival only to its own tick. */
-    static final long RESOLUTION_MICROS = 10_000;
+    public static final long RESOLUTION_MICROS = 10_000;
     /** A change of this age loses the benefit of the doubt. */
     static final long HELD_MICROS = 250_000;
 
@@ -51,6 +55,35 @@ public record LastWord(Timing timing, long nowMicros) {
     public void checkAmendment(Order order) {
         refuseIfOvertaken(compare(order.amendedAt()), "amendment of this order");
         checkAge();
+    }
+
+    public void checkRenewal(ChangeDate lastRenewal) {
+        refuseIfOvertaken(compare(lastRenewal), "renewal of this lease");
+    }
+
+    /**
+     * A submit gets no benefit of the doubt against a cancel-all, since a cancel passes the submits that queue at a leader.
+     * That costs a later submit nothing, because the cancel is not answered until its date is past.
+     */
+    public void checkSubmit(CancelAllBars bars, OrderKey key, Terms terms) {
+        ChangeDate own = timing.date();
+        if (!own.equals(ChangeDate.NONE)) {
+            Saved latest = Saved.EARLIER;
+            for (ChangeDate cancel : bars.datesFrom(own.earliestMicros() - TOLERANCE_MICROS, key, terms)) {
+                latest = Collections.max(List.of(latest, compareStrictly(cancel)));
+            }
+            refuseIfOvertaken(latest, "cancel of all such orders");
+        }
+        checkAge();
+    }
+
+    private Saved compareStrictly(ChangeDate saved) {
+        ChangeDate own = timing.date();
+        boolean oneConnection = own.sharesSourceWith(saved) && !timing.statesDecision();
+        boolean close =
+                saved.latestMicros() >= own.earliestMicros() && saved.latestMicros() <= nowMicros + TOLERANCE_MICROS;
+        Saved usual = compare(saved);
+        return usual == Saved.EARLIER && close && !oneConnection ? Saved.PERHAPS_LATER : usual;
     }
 
     /** For what keeps no dates of its own, but is known to have changed at about this time. It gives way only if it was held up. */

@@ -48,9 +48,6 @@ public sealed interface Notice {
 
     /** The call saved nothing. */
     record Refused(long id, RefusalCode code, String detail) implements Notice {
-        public Refused(long id, Refusal.Kind kind, String detail) {
-            this(id, new Refusal(kind, detail).code(), detail);
-        }
 
         public Refusal refusal() {
             return new Refusal(code, detail);
@@ -78,6 +75,9 @@ public sealed interface Notice {
 
     /** A FIX session as its last connection left it. */
     record SessionWas(long id, FixSession session) implements Notice {}
+
+    /** No order has the id, and none can enter under it until this time. */
+    record Barred(long id, long untilMicros) implements Notice {}
 
     /** The call has committed. */
     record Saved(long id) implements Notice {}

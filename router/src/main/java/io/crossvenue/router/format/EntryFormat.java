@@ -40,6 +40,7 @@ public final class EntryFormat {
     // The bits of a submit's flags.
     private static final int KEEPS_TIMELINE = 1;
     private static final int TAGGED = 2;
+    private static final int DECIDED_AT = 4;
 
     private EntryFormat() {}
 
@@ -65,7 +66,12 @@ public final class EntryFormat {
             RequestFormat.terms(out, submit.terms());
             checked(out, submit.checked());
             RequestFormat.arrival(out, submit.arrival());
-            out.code((submit.keepsTimeline() ? KEEPS_TIMELINE : 0) | (submit.tagged() ? TAGGED : 0));
+            out.code((submit.keepsTimeline() ? KEEPS_TIMELINE : 0)
+                    | (submit.tagged() ? TAGGED : 0)
+                    | (submit.decidedAtMicros() == 0 ? 0 : DECIDED_AT));
+            if (submit.decidedAtMicros() != 0) {
+                out.time(submit.decidedAtMicros(), atMicros);
+            }
         } else if (command instanceof OrderEdit.StopOrder stop) {
             out.code(STOP_ORDER).number(stop.order()).code(StoredCodes.STOP.of(stop.why()));
             out.text(stop.by()).optionalText(stop.cancelId());
@@ -111,7 +117,7 @@ public final class EntryFormat {
                         in.intNumber(),
                         in.text());
             case ROUTE -> new Command.Route(in.number(), ChildFormat.intent(in, atMicros));
-            case SUBMIT -> submit(in);
+            case SUBMIT -> submit(in, atMicros);
             case STOP_ORDER ->
                 new OrderEdit.StopOrder(in.number(), StoredCodes.STOP.read(in), in.text(), in.optionalText());
             case AMEND -> amend(in, ChangeDate.NONE);
@@ -133,14 +139,21 @@ public final class EntryFormat {
         return new Command.Amend(in.number(), RequestFormat.amendment(in), checked(in), in.text(), date);
     }
 
-    private static Command submit(ByteReader in) {
+    private static Command submit(ByteReader in, long atMicros) {
         OrderKey key = RequestFormat.key(in);
         Terms terms = RequestFormat.terms(in);
         Command.Checked checked = checked(in);
         Arrival arrival = RequestFormat.arrival(in);
         int flags = in.code();
-        ByteReader.require(flags <= (KEEPS_TIMELINE | TAGGED), "a submit has an unknown flag");
-        return new Command.Submit(key, terms, checked, arrival, (flags & KEEPS_TIMELINE) != 0, (flags & TAGGED) != 0);
+        ByteReader.require(flags <= (KEEPS_TIMELINE | TAGGED | DECIDED_AT), "a submit has an unknown flag");
+        return new Command.Submit(
+                key,
+                terms,
+                checked,
+                arrival,
+                (flags & KEEPS_TIMELINE) != 0,
+                (flags & TAGGED) != 0,
+                (flags & DECIDED_AT) == 0 ? 0 : in.time(atMicros));
     }
 
     private static void checked(ByteWriter out, Command.Checked checked) {

@@ -32,6 +32,10 @@ final class CallEncoder {
             submit.terms().checked();
         } else if (call instanceof Call.Amend amend) {
             amend.amendment().checked();
+        } else if (call instanceof Call.CancelOrBar cancel) {
+            cancel.key().checked();
+        } else if (call instanceof Call.RenewLease renew) {
+            renew.lease().checked();
         } else if (call instanceof Call.ShowQuote quote) {
             quote.terms().checked();
         }

@@ -2,6 +2,9 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -46,6 +49,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterFront implements Front {
     private static final int PAGE_MAX = 1_000;
 
+    private final Loop loop;
     private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
     private final DeskView view;
@@ -69,6 +73,7 @@ public final class ClusterFront implements Front {
             Supplier<CompletableFuture<Boolean>> inquiry) {
         Membership membership = settings.membership();
         hold = new StreamHold(loop, settings.answers());
+        this.loop = loop;
         this.clock = clock;
         othersReachShard0 = () -> inquiry.get().thenApplyAsync(Function.identity(), loop);
         RandomGenerator random = host.newRandom();
@@ -160,6 +165,34 @@ public final class ClusterFront implements Front {
                 shardOf(order),
                 viewer.name(),
                 client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
+    }
+
+    @Override
+    public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
+        return on(shardOf(key.contract()), key.trader(), client -> client.cancelOrBar(key));
+    }
+
+    @Override
+    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+        List<Integer> asked = orders.contract().isEmpty() ? allShards() : List.of(shardOf(orders.contract()));
+        return saveOn(asked, orders.trader(), new Call.CancelAll(orders), timing)
+                .outcome();
+    }
+
+    @Override
+    public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
+        ShardTally tally = saveOn(allShards(), lease.id().trader(), new Call.RenewLease(lease), timing);
+        var patience = loop.schedule(lease.ttlMillis() * Time.MILLIS / 4, tally::stopWaiting);
+        Futures.when(tally.outcome(), saved -> patience.cancel(), refusal -> patience.cancel());
+        return tally.outcome();
+    }
+
+    private ShardTally saveOn(List<Integer> asked, String by, Call call, Timing timing) {
+        return new ShardTally(asked, shard -> call(shard, by, call, timing, Notice.Saved.class));
+    }
+
+    private List<Integer> allShards() {
+        return IntStream.range(0, shards.size()).boxed().toList();
     }
 
     @Override

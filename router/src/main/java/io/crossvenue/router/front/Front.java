@@ -1,5 +1,7 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -90,6 +92,21 @@ public interface Front {
 
     /** The order keeps the first {@code cancelId} that it is given while it is open; see {@link OrderKey#ofCancel}. */
     CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId);
+
+    /** Cancels the order that has this key, or else keeps any order from entering under it for ten minutes. */
+    CompletableFuture<CancelledById> cancelOrBar(OrderKey key);
+
+    /**
+     * Completes once each shard that may have such orders has saved the cancel, and fails with {@link PartlySaved} if only
+     * some have. A repeat must have the same timing, and then cancels nothing more.
+     */
+    CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing);
+
+    /**
+     * Begins or renews the lease on every shard, and fails as {@link #cancelAll} does. It waits for a quarter of the lease's
+     * length at most, so that a shard which is down does not keep the caller from renewing on the others.
+     */
+    CompletableFuture<?> renewLease(Lease lease, Timing timing);
 
     default CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment) {
         return amend(viewer, order, amendment, now());
@@ -199,6 +216,9 @@ public interface Front {
      * @param changed false for a repeat, and for a cancel of an order that was already final
      */
     record Accepted(Order order, boolean changed) {}
+
+    /** Either the order that had the id, or until when the id is barred. */
+    record CancelledById(@Nullable Accepted order, long barredUntilMicros) {}
 
     /**
      * Some orders.

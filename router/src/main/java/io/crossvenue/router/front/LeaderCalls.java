@@ -122,14 +122,18 @@ final class LeaderCalls {
         return null;
     }
 
-    /** Quotes leave room for orders, orders for cancels, and cancels for operators and read indexes. */
+    /** Quotes leave room for orders, orders for renewals, those for cancels, and cancels for operators and read indexes. */
     private static int room(Call call) {
         if (call instanceof Call.ShowQuote) {
             return PENDING_MAX / 10;
         } else if (call instanceof Call.Submit || call instanceof Call.SetTombstone || call instanceof Call.Amend) {
             return PENDING_MAX;
+        } else if (call instanceof Call.RenewLease) {
+            return PENDING_MAX + PENDING_MAX / 2;
         }
-        return (call instanceof Call.Cancel ? 2 : 3) * PENDING_MAX;
+        boolean cancel =
+                call instanceof Call.Cancel || call instanceof Call.CancelOrBar || call instanceof Call.CancelAll;
+        return (cancel ? 2 : 3) * PENDING_MAX;
     }
 
     boolean flooded() {

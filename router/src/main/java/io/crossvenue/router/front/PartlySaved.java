@@ -5,7 +5,7 @@ import io.crossvenue.core.RefusalCode;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** A change to the desk that some shards have committed, and that the others will get once they can be reached. */
+/** A change that only some shards have committed. The others get one to the desk by themselves, and any other by its repeat. */
 public final class PartlySaved extends Refusal {
     private static final long serialVersionUID = 1;
 

@@ -1,6 +1,7 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -14,6 +15,7 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -65,22 +67,36 @@ final class ShardClient {
         CompletableFuture<Front.Accepted> done = new CompletableFuture<>();
         Futures.when(
                 calls.call(by, call, timing, Function.identity()),
+                answer -> withOrder(by, answer, done::complete, done),
+                done::completeExceptionally);
+        return done;
+    }
+
+    CompletableFuture<Front.CancelledById> cancelOrBar(OrderKey key) {
+        CompletableFuture<Front.CancelledById> done = new CompletableFuture<>();
+        Futures.when(
+                calls.call(key.trader(), new Call.CancelOrBar(key), Function.identity()),
                 answer -> {
-                    if (answer instanceof Notice.OneAt named) {
-                        fetch(by, named, done);
+                    if (answer instanceof Notice.Barred barred) {
+                        done.complete(new Front.CancelledById(null, barred.untilMicros()));
                     } else {
-                        done.complete(accepted(answer));
+                        withOrder(
+                                key.trader(), answer, order -> done.complete(new Front.CancelledById(order, 0)), done);
                     }
                 },
                 done::completeExceptionally);
         return done;
     }
 
-    private void fetch(String by, Notice.OneAt named, CompletableFuture<Front.Accepted> done) {
+    private void withOrder(String by, Notice answer, Consumer<Front.Accepted> then, CompletableFuture<?> done) {
+        if (!(answer instanceof Notice.OneAt named)) {
+            then.accept(accepted(answer));
+            return;
+        }
         Call get = new Call.Get("", new OrderRef.ById(named.orderId()));
         Futures.when(
                 reads.read(by, get, named.version(), ShardClient::accepted),
-                found -> done.complete(new Front.Accepted(found.order(), named.changed())),
+                found -> then.accept(new Front.Accepted(found.order(), named.changed())),
                 refusal -> done.completeExceptionally(new Refusal(
                         Refusal.Kind.OUTCOME_UNKNOWN,
                         "it was saved, and its order could not be read; repeat it: " + refusal.detail())));

@@ -90,7 +90,8 @@ public final class Finished {
                 order.timeline(),
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE);
+                ChangeDate.NONE,
+                0);
     }
 
     /** Lets the time pass, and returns how many orders are then removed. */
@@ -179,6 +180,7 @@ public final class Finished {
                 Timeline.NONE,
                 List.of(),
                 Trimmed.NONE,
-                ChangeDate.NONE);
+                ChangeDate.NONE,
+                0);
     }
 }

@@ -60,7 +60,7 @@ class BinaryFormatsTest {
     private static final CommandBatch ENTRY = new CommandBatch(
             AT,
             List.of(
-                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false),
+                    new Command.Submit(KEY, TERMS, new Command.Checked(7, Holding.NONE), ARRIVAL, true, false, 0),
                     new Command.Route(1, INTENT),
                     new Command.Report(1, "K001-1", ChildState.FILLED, 60_00, List.of(FILL), 0, ""),
                     new OrderEdit.StopOrder(1, Stop.TRADER, "ann", "c1"),
@@ -90,7 +90,8 @@ class BinaryFormatsTest {
             Timeline.from(1),
             List.of(),
             Trimmed.NONE,
-            ChangeDate.NONE);
+            ChangeDate.NONE,
+            0);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {

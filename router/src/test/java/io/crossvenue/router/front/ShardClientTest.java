@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
@@ -209,7 +210,7 @@ class ShardClientTest {
 
         CallEnvelope fetch = own.only();
         assertThat(((Call.Read) fetch.call()).version()).isEqualTo(12);
-        own.say(new Notice.Refused(fetch.id(), Refusal.Kind.UNAVAILABLE, "busy"));
+        own.say(new Notice.Refused(fetch.id(), RefusalCode.UNAVAILABLE, "busy"));
 
         assertThat(kindOf(answer)).isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN);
     }

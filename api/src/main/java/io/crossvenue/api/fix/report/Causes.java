@@ -42,6 +42,7 @@ final class Causes {
             case TIME_UP -> "worked for as long as it may";
             case SETTLED -> "a child order was settled by hand";
             case FILL_CAP -> "reached the cap on fills";
+            case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";
             case RELISTED -> "the contract's symbols have changed";

@@ -158,9 +158,9 @@ public final class Routing {
         if (order == null) {
             return;
         }
-        String killedBy = proposals.ledger().kills().by(order);
-        if (killedBy != null) {
-            proposals.propose(new OrderEdit.StopOrder(number, Stop.KILL_SWITCH, killedBy));
+        Command swept = proposals.ledger().kills().stopOf(order);
+        if (swept != null) {
+            proposals.propose(swept);
         } else if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
         } else if (Market.closed(liquidity.books(order))) {

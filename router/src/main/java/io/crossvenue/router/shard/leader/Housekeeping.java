@@ -2,6 +2,7 @@ package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
@@ -10,7 +11,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.Archive;
 import java.time.Instant;
 
-/** What a leader proposes of its own accord: fresh numbers, evicting archived orders, and dropping forgotten ones. */
+/** What a leader proposes of its own accord: fresh numbers, evicting archived orders, and dropping forgotten orders and old bars. */
 public final class Housekeeping {
     private static final long EVICT_EVERY_MILLIS = 250;
     /** Evicting holds up every replica's thread, so a crowd leaves in slices. */
@@ -79,6 +80,7 @@ public final class Housekeeping {
             term.leader.propose(new ShardCommand.Evict(through));
         }
         dropForgotten();
+        term.leader.propose(new CancelCommand.ForgetOldBars());
         evictIn(held > CROWD || held - orders.finishedCount() == SLICE ? SLICE_EVERY_MILLIS : EVICT_EVERY_MILLIS);
     }
 }

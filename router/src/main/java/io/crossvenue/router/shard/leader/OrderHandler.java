@@ -4,6 +4,8 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.history.History;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.HandSettlement;
@@ -71,6 +73,7 @@ public final class OrderHandler {
         handlers.on(Call.SetTombstone.class, this::setTombstone);
         handlers.on(Call.ShowQuote.class, this::quote);
         handlers.on(Call.Cancel.class, this::cancel);
+        handlers.on(Call.CancelOrBar.class, this::cancelOrBar);
         handlers.on(Call.Amend.class, this::amend);
         handlers.on(Call.SettleByHand.class, this::settleByHand);
         handlers.on(Call.Resume.class, this::resume);
@@ -90,9 +93,11 @@ public final class OrderHandler {
                 answer(
                         caller,
                         deadline.enter(call.terms(), () -> {
-                            context.lastWord(caller).checkAge();
+                            LastWord lastWord = context.lastWord(caller);
+                            lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
                             budget.checkSubmit(ahead().orders());
-                            return term.leader.submit(key, call.terms(), checked);
+                            return term.leader.submit(
+                                    key, call.terms(), checked, lastWord.date().earliestMicros());
                         }),
                         true);
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {
@@ -158,15 +163,48 @@ public final class OrderHandler {
 
     private void cancel(Caller caller, Call.Cancel call) {
         term.hurry();
-        find(caller, call.owner(), call.order(), order -> {
-            if (!order.isFinal()) {
-                boolean own =
-                        caller.by().isEmpty() || caller.by().equals(order.key().trader());
-                term.leader.propose(new OrderEdit.StopOrder(
-                        order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by(), call.cancelId()));
+        find(caller, call.owner(), call.order(), order -> stop(caller, order, call.cancelId()));
+    }
+
+    private void cancelOrBar(Caller caller, Call.CancelOrBar call) {
+        term.hurry();
+        OrderKey key = call.key();
+        OrderSearch search = new OrderSearch(ahead().ids(), key.trader(), new OrderRef.ByKey(key));
+        search(caller, search, (inMemory, stored) -> {
+            if (inMemory == null && stored.isEmpty()) {
+                bar(caller, key);
+            } else {
+                stop(caller, result(search, inMemory, stored), null);
             }
-            answer(caller, order, !order.isFinal());
         });
+    }
+
+    /** An id that a lost order may have had is barred too, but its caller is not told that no order had it. */
+    private void bar(Caller caller, OrderKey key) {
+        CancelAllHandler.requireKnown(ahead().desk(), key.contract());
+        requireNotForgotten(key);
+        History history = ahead().history();
+        if (history.restart().closed()) {
+            throw history.doubting(new Refusal(Kind.NOT_FOUND, "unknown order"));
+        }
+        term.leader.propose(new CancelCommand.BarId(key));
+        if (history.mayLackOrdersSince(deadline.keptSinceMicros())) {
+            throw new Refusal(
+                    Kind.MAY_BE_LOST,
+                    "no order has this id now, and none can enter under it for ten minutes. But the cluster may have lost one that had it, and that may have traded: ask an operator to reconcile");
+        }
+        term.tellWhenCommitted(
+                caller, new Notice.Barred(caller.id(), ahead().cancels().ids().untilMicros(key)));
+    }
+
+    private void stop(Caller caller, Order order, @Nullable String cancelId) {
+        if (!order.isFinal()) {
+            boolean own =
+                    caller.by().isEmpty() || caller.by().equals(order.key().trader());
+            term.leader.propose(
+                    new OrderEdit.StopOrder(order.number(), own ? Stop.TRADER : Stop.OPERATOR, caller.by(), cancelId));
+        }
+        answer(caller, order, !order.isFinal());
     }
 
     private void amend(Caller caller, Call.Amend call) {
@@ -283,16 +321,20 @@ public final class OrderHandler {
 
     private void find(Caller caller, String owner, OrderRef ref, Consumer<Order> then) {
         OrderSearch search = new OrderSearch(ahead().ids(), owner, ref);
+        search(caller, search, (inMemory, stored) -> then.accept(result(search, inMemory, stored)));
+    }
+
+    private void search(Caller caller, OrderSearch search, BiConsumer<@Nullable Order, Optional<Order>> then) {
         Order known = search.in(ahead().orders());
         if (known != null) {
-            then.accept(search.result(known, Optional.empty(), ahead().history(), deadline.keptSinceMicros()));
+            then.accept(known, Optional.empty());
         } else {
-            lookup.read(
-                    caller,
-                    search::stored,
-                    (stored, through) -> then.accept(search.result(
-                            search.in(ahead().orders()), stored, ahead().history(), deadline.keptSinceMicros())));
+            lookup.read(caller, search::stored, (stored, through) -> then.accept(search.in(ahead().orders()), stored));
         }
+    }
+
+    private Order result(OrderSearch search, @Nullable Order inMemory, Optional<Order> stored) {
+        return search.result(inMemory, stored, ahead().history(), deadline.keptSinceMicros());
     }
 
     private void answer(Caller caller, Order order, boolean changed) {
@@ -309,7 +351,8 @@ public final class OrderHandler {
         int parts = order.children().size()
                 + order.fills().size()
                 + order.amendments().size();
-        if (parts > options.partsMax() && (call instanceof Call.Amend || call instanceof Call.Cancel)) {
+        if (parts > options.partsMax()
+                && (call instanceof Call.Amend || call instanceof Call.Cancel || call instanceof Call.CancelOrBar)) {
             host.count(RouterEvent.LARGE_ORDER_NAMED);
             return new Notice.OneAt(caller.id(), order.id(), order.version(), changed);
         }

@@ -13,10 +13,12 @@ import io.crossvenue.router.shard.desk.DeskKeeper;
 import io.crossvenue.router.shard.history.HistoryCheck;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.CallHandlers;
+import io.crossvenue.router.shard.leader.CancelAllHandler;
 import io.crossvenue.router.shard.leader.ClockAlerts;
 import io.crossvenue.router.shard.leader.EntryDeadline;
 import io.crossvenue.router.shard.leader.Housekeeping;
 import io.crossvenue.router.shard.leader.LeaderTerm;
+import io.crossvenue.router.shard.leader.LeaseKeeper;
 import io.crossvenue.router.shard.leader.OrderHandler;
 import io.crossvenue.router.shard.leader.OrderQueue;
 import io.crossvenue.router.shard.leader.Quarantines;
@@ -63,6 +65,8 @@ final class LeaderService {
 
         orders.addTo(handlers);
         new DeskHandler(context, term, committed, desk, deskWait, confirmations).addTo(handlers);
+        new CancelAllHandler(context, term).addTo(handlers);
+        new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);
         new SessionCalls(context, term, confirmations).addTo(handlers);
         new ShardCalls(context, term, committed, market, confirmations).addTo(handlers);
     }

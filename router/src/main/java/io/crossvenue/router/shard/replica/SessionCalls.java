@@ -1,6 +1,6 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.call.Call;
@@ -45,7 +45,7 @@ record SessionCalls(RouterContext context, LeaderTerm term, SharedConfirmations 
             term.tellWhenCommitted(
                     caller,
                     name == null
-                            ? new Notice.Refused(caller.id(), Kind.NOT_FOUND, "unknown order")
+                            ? new Notice.Refused(caller.id(), RefusalCode.NOT_FOUND, "unknown order")
                             : new Notice.NameIs(caller.id(), name));
         });
     }

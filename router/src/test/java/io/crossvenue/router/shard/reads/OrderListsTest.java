@@ -53,7 +53,8 @@ class OrderListsTest implements OrderLists.Stored {
                 LedgerRules.CURRENT,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(),
+                null);
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this, () -> 0);
     }

@@ -3,7 +3,7 @@ package io.crossvenue.router.shard.reads;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Invariant;
-import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.ledger.DeskCommand;
@@ -35,7 +35,7 @@ class ReplicaReadsTest {
         assertThat(front.told)
                 .containsExactly(new Notice.Refused(
                         ToldNotices.CALL,
-                        Refusal.Kind.UNAVAILABLE,
+                        RefusalCode.UNAVAILABLE,
                         "a replica failed on this request, and has logged why"));
     }
 }

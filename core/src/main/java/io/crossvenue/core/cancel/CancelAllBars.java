@@ -1,0 +1,93 @@
+package io.crossvenue.core.cancel;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Each trader's recent cancel-alls. They keep out the submits that were decided before them, and let a repeat be recognised. */
+public final class CancelAllBars {
+    /** Twice as long as a submit can wait after its decision and still enter. */
+    public static final long KEPT_MICROS = 60_000_000;
+
+    /** For each trader. Past it the older half become one bar on all the trader's orders, so no cancel is refused for room. */
+    static final int BARS_MAX = 1_000;
+
+    private final Map<String, OfTrader> byTrader = new TreeMap<>();
+
+    /** One cancel-all. It is stored. */
+    public record Bar(OrderSelection orders, ChangeDate date) {
+        /** The attempts of one request share a source and a place in it, even where their times differ. */
+        boolean isRepeatedBy(Bar other) {
+            return date.sharesSourceWith(other.date)
+                    && date.sequence() == other.date.sequence()
+                    && orders.equals(other.orders);
+        }
+    }
+
+    private static final class OfTrader {
+        /** In the order in which they were saved. */
+        final List<Bar> bars = new ArrayList<>();
+
+        /** No bar is later. It spares most submits a search. */
+        long latestMicros;
+    }
+
+    public CancelAllBars(List<Bar> stored) {
+        stored.forEach(this::append);
+    }
+
+    public List<Bar> all() {
+        return byTrader.values().stream().flatMap(own -> own.bars.stream()).toList();
+    }
+
+    public boolean has(Bar bar) {
+        OfTrader own = byTrader.get(bar.orders.trader());
+        return own != null && own.bars.stream().anyMatch(saved -> saved.isRepeatedBy(bar));
+    }
+
+    public void add(Bar bar) {
+        List<Bar> bars = append(bar);
+        if (bars.size() > BARS_MAX) {
+            List<Bar> older = bars.subList(0, BARS_MAX / 2);
+            long throughMicros = older.stream()
+                    .mapToLong(each -> each.date.latestMicros())
+                    .max()
+                    .orElseThrow();
+            older.clear();
+            bars.add(0, new Bar(OrderSelection.allOf(bar.orders.trader()), ChangeDate.at(throughMicros)));
+        }
+    }
+
+    /** The dates of the cancels that select such an order, and that are no earlier than this time. */
+    public List<ChangeDate> datesFrom(long micros, OrderKey key, Terms terms) {
+        OfTrader own = byTrader.get(key.trader());
+        if (own == null || own.latestMicros < micros) {
+            return List.of();
+        }
+        return own.bars.stream()
+                .filter(bar -> bar.date.latestMicros() >= micros && bar.orders.covers(key, terms))
+                .map(Bar::date)
+                .toList();
+    }
+
+    /** Returns whether any had had its time. One that is far in the future is from clocks that have since been set back. */
+    public boolean forgetOld(long atMicros) {
+        boolean any = false;
+        for (OfTrader own : byTrader.values()) {
+            any |= own.bars.removeIf(bar -> Math.abs(atMicros - bar.date.latestMicros()) > KEPT_MICROS);
+        }
+        byTrader.values().removeIf(own -> own.bars.isEmpty());
+        return any;
+    }
+
+    private List<Bar> append(Bar bar) {
+        OfTrader own = byTrader.computeIfAbsent(bar.orders.trader(), trader -> new OfTrader());
+        own.latestMicros = Math.max(own.latestMicros, bar.date.latestMicros());
+        own.bars.add(bar);
+        return own.bars;
+    }
+}

@@ -1,0 +1,59 @@
+package io.crossvenue.core.cancel;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The leases that have not lapsed on one shard. When each was last renewed is known only to the leader, and is never logged. */
+public final class Leases {
+    public static final int OF_TRADER_MAX = 100;
+    public static final int LEASES_MAX = 10_000;
+
+    private final Map<Lease.Id, Lease> live = new LinkedHashMap<>();
+
+    public Leases(List<Lease> stored) {
+        stored.forEach(lease -> live.put(lease.id(), lease));
+    }
+
+    public List<Lease> all() {
+        return List.copyOf(live.values());
+    }
+
+    public @Nullable Lease get(Lease.Id id) {
+        return live.get(id);
+    }
+
+    /** Returns whether it is new, or has a new length. Throws a {@link Refusal} if there is no room for a new one. */
+    public boolean put(Lease lease) {
+        if (!live.containsKey(lease.id())) {
+            requireRoom(lease.id().trader());
+        }
+        return !lease.equals(live.put(lease.id(), lease));
+    }
+
+    /** Returns whether it was live. */
+    public boolean remove(Lease.Id id) {
+        return live.remove(id) != null;
+    }
+
+    /** Refuses an order that names a lease which is not live. */
+    public void requireLive(OrderKey key, Terms terms) {
+        String name = terms.options().lease();
+        if (!name.isEmpty() && !live.containsKey(new Lease.Id(key.trader(), name))) {
+            throw new Refusal(RefusalCode.NO_LEASE, "lease '" + name + "' is unknown, or has lapsed");
+        }
+    }
+
+    private void requireRoom(String trader) {
+        if (live.keySet().stream().filter(id -> id.trader().equals(trader)).count() >= OF_TRADER_MAX) {
+            throw new Refusal(RefusalCode.TOO_MANY, "a trader may hold at most " + OF_TRADER_MAX + " leases");
+        } else if (live.size() >= LEASES_MAX) {
+            throw new Refusal(RefusalCode.NO_CAPACITY, "the desk already has " + LEASES_MAX + " leases");
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package io.crossvenue.core.ledger;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.MassCancel;
+import io.crossvenue.core.order.OrderKey;
+
+/** The commands by which a trader cancels orders that it does not name by their {@code orderId}. */
+public sealed interface CancelCommand extends Command {
+    /** The open orders are stopped in slices, as for a kill switch. A repeat changes nothing. */
+    record CancelAll(MassCancel cancel, ChangeDate date) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            CancelAllBars.Bar bar = new CancelAllBars.Bar(cancel.orders(), date);
+            if (ledger.cancels().cancelAlls().has(bar)) {
+                return false;
+            }
+            ledger.cancels().cancelAlls().add(bar);
+            ledger.sweeper().cancel(cancel);
+            return true;
+        }
+    }
+
+    /** No order has this key, and none may enter under it for a while. */
+    record BarId(OrderKey key) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.cancels().ids().set(key, atMicros);
+            return true;
+        }
+    }
+
+    /** Frees the memory of the bars that have had their time. */
+    record ForgetOldBars() implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            boolean cancelAlls = ledger.cancels().cancelAlls().forgetOld(atMicros);
+            return ledger.cancels().ids().forgetOld(atMicros) || cancelAlls;
+        }
+    }
+
+    /** A lease begins, or has a new length. */
+    record PutLease(Lease lease) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().leases().put(lease);
+        }
+    }
+
+    /** The lease's open orders are stopped in slices, even if it begins afresh meanwhile. */
+    record LapseLease(Lease.Id lease) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            boolean wasLive = ledger.cancels().leases().remove(lease);
+            if (wasLive) {
+                ledger.sweeper().cancel(MassCancel.ofLapsed(lease));
+            }
+            return wasLive;
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package io.crossvenue.core.cancel;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class StandingCancelsTest {
+    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100, 5_000, TimeInForce.GTC, 0);
+
+    private final StandingCancels cancels = new StandingCancels(StandingCancels.State.NONE);
+
+    @Test
+    void anIdIsBarredForTenMinutesFromItsLastCancelAndInASnapshot() {
+        cancels.ids().set(key("ann", 1), 5);
+        cancels.ids().set(key("ann", 1), 9);
+        StandingCancels restored = new StandingCancels(cancels.state());
+
+        assertThatThrownBy(() -> restored.checkSubmit(key("ann", 1), BUY, IdBars.LASTS_MICROS + 8))
+                .hasMessageContaining("was cancelled");
+        restored.checkSubmit(key("bob", 1), BUY, 10);
+        restored.checkSubmit(key("ann", 1), BUY, IdBars.LASTS_MICROS + 9);
+    }
+
+    @Test
+    void aTraderWithAllItsBarsIsRefusedANewOneUntilOldOnesEnd() {
+        IntStream.range(0, IdBars.BARS_MAX).forEach(n -> cancels.ids().set(key("ann", n), n));
+
+        assertThatThrownBy(() -> cancels.ids().set(key("ann", -1), 0))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(RefusalCode.TOO_MANY));
+        cancels.ids().set(key("ann", 7), 7);
+        cancels.ids().set(key("bob", -1), 0);
+        assertThat(cancels.ids().forgetOld(IdBars.LASTS_MICROS)).isTrue();
+        cancels.ids().set(key("ann", -1), IdBars.LASTS_MICROS);
+    }
+
+    @Test
+    void tooManyCancelAllsAreFoldedAndStillBarWhatEachDid() {
+        CancelAllBars bars = cancels.cancelAlls();
+        int count = 3 * CancelAllBars.BARS_MAX;
+        IntStream.rangeClosed(1, count)
+                .forEach(n -> bars.add(
+                        new CancelAllBars.Bar(new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n))));
+
+        assertThat(bars.all()).hasSizeLessThanOrEqualTo(CancelAllBars.BARS_MAX);
+        IntStream.rangeClosed(1, count)
+                .forEach(n -> assertThat(bars.datesFrom(n, new OrderKey("ann", "C" + n, "o"), BUY))
+                        .isNotEmpty());
+        assertThat(bars.datesFrom(count, new OrderKey("ann", "C1", "o"), BUY)).isEmpty();
+        assertThat(bars.forgetOld(count + CancelAllBars.KEPT_MICROS + 1)).isTrue();
+        assertThat(cancels.state()).isEqualTo(StandingCancels.State.NONE);
+    }
+
+    @Test
+    void aTraderHoldsOnlySoManyLeasesAndCannotUseAnothers() {
+        IntStream.range(0, Leases.OF_TRADER_MAX)
+                .forEach(n -> cancels.leases().put(new Lease(new Lease.Id("ann", "l" + n), 1_000)));
+        Terms leased = BUY.with(OrderOptions.NONE.withLease("l0"));
+
+        assertThatThrownBy(() -> cancels.leases().put(new Lease(new Lease.Id("ann", "more"), 1_000)))
+                .hasMessageContaining("at most 100");
+        assertThat(cancels.leases().put(new Lease(new Lease.Id("ann", "l0"), 2_000)))
+                .isTrue();
+        cancels.checkSubmit(key("ann", 1), leased, 0);
+        assertThatThrownBy(() -> cancels.checkSubmit(key("bob", 1), leased, 0)).hasMessageContaining("unknown");
+    }
+
+    private static OrderKey key(String trader, int number) {
+        return new OrderKey(trader, "C", "o" + number);
+    }
+}

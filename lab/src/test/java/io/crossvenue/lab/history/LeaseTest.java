@@ -1,0 +1,182 @@
+package io.crossvenue.lab.history;
+
+import static io.crossvenue.lab.history.Routers.RESTING;
+import static io.crossvenue.lab.history.Routers.key;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bot with the shortest lease, on real routers. What rests at the venue is the judge. */
+class LeaseTest {
+    private static final int TTL_MILLIS = Lease.TTL_MILLIS_MIN;
+    private static final Lease LEASE = new Lease(new Lease.Id("ann", "bot"), TTL_MILLIS);
+    private static final Terms LEASED = RESTING.with(OrderOptions.NONE.withLease("bot"));
+
+    private Routers routers = Routers.trading(1);
+    private int renewals;
+
+    @Test
+    void aDeadBotsOrdersGoWithinASecondOfTheLapseAndNoSooner() {
+        routers.rest("by hand");
+        quote();
+        keepTrying(3_000);
+        renew();
+
+        routers.runFor(TTL_MILLIS - 50);
+        assertThat(routers.liveAtVenue()).isEqualTo(2);
+        routers.runFor(300);
+
+        assertThat(routers.liveAtVenue()).isOne();
+        assertThat(routers.order("quote"))
+                .extracting(Order::status, Order::stop)
+                .containsExactly(Status.CANCELLED, Stop.LEASE);
+    }
+
+    @Test
+    void anOrderNeedsALiveLeaseAndALapsedOneRevivesNothing() {
+        assertThat(refusalOfSubmit("early")).isEqualTo(RefusalCode.NO_LEASE);
+        quote();
+        routers.runFor(2 * TTL_MILLIS);
+        assertThat(refusalOfSubmit("late")).isEqualTo(RefusalCode.NO_LEASE);
+
+        renew();
+        routers.ask(front -> front.submit(key("afresh"), LEASED));
+        keepTrying(2_000);
+
+        assertThat(routers.ask(front -> front.submit(key("quote"), LEASED))
+                        .order()
+                        .stop())
+                .isEqualTo(Stop.LEASE);
+        assertThat(routers.order("afresh").isFinal()).isFalse();
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
+    @Test
+    void aLeadersDeathCancelsNothingOfABotThatKeepsTryingAndAllOfOneThatThenDies() {
+        quote();
+
+        routers.leader().host.kill();
+        keepTrying(5_000);
+        assertThat(routers.order("quote").stop()).isNull();
+
+        routers.runFor(TTL_MILLIS + 300);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void aBotThatDiesWithTheLeaderLosesItsOrdersUnderTheNext() {
+        quote();
+
+        routers.leader().host.kill();
+        routers.leader();
+        routers.runFor(TTL_MILLIS + 1_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void aLongTimeWithNoLeaderCancelsNothing() {
+        quote();
+
+        routers.nodes.forEach(routers::partition);
+        keepTrying(10_000);
+        routers.world.healAll();
+        keepTrying(5_000);
+
+        assertThat(routers.order("quote").stop()).isNull();
+        assertThat(routers.liveAtVenue()).isOne();
+    }
+
+    /** With no other replica to take over, it leads on when it wakes, and its timers come before the renewals that waited. */
+    @ParameterizedTest
+    @ValueSource(ints = {900, 1_500, 10_000})
+    void aStallOfEveryRouterCancelsNothing(int millis) {
+        quote();
+        renew();
+        routers.runFor(300);
+
+        routers.nodes.forEach(node -> node.host.pause());
+        routers.runFor(millis);
+        routers.nodes.forEach(node -> node.host.resume());
+        routers.runFor(200);
+        keepTrying(5_000);
+
+        assertThat(routers.order("quote").stop()).isNull();
+    }
+
+    @Test
+    void aShardThatIsDownDoesNotKeepABotFromRenewingOnTheOthers() {
+        routers = Routers.spread(1, 2, 5);
+        quote();
+        routers.majorityOnlyOf(1 - OrderIds.shardOfContract("C0", 2)).forEach(node -> node.host.kill());
+
+        // This bot waits for each answer before it sends the next renewal.
+        for (int n = 0; n < 12; n++) {
+            assertThat(routers.refusal(routers.send(front -> front.renewLease(LEASE, front.now()))))
+                    .isEqualTo(Refusal.Kind.OUTCOME_UNKNOWN);
+            routers.runFor(TTL_MILLIS / 3);
+        }
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.runFor(TTL_MILLIS + 300);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void renewalsAddNothingToTheLogAndChangesOfLengthLittle() {
+        renew();
+        routers.runFor(200);
+        long before = routers.leader().status().appliedIndex();
+        for (int n = 0; n < 500; n++) {
+            renew();
+        }
+        assertThat(routers.leader().status().appliedIndex()).isEqualTo(before);
+
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int n = 1; n <= 500; n++) {
+            Lease longer = new Lease(LEASE.id(), TTL_MILLIS + n);
+            answers.add(routers.send(front -> front.renewLease(longer, front.now())));
+        }
+        assertThat(routers.refused(answers.get(499)).code()).isEqualTo(RefusalCode.TOO_FAST);
+    }
+
+    private void quote() {
+        renew();
+        routers.ask(front -> front.submit(key("quote"), LEASED));
+        keepTrying(500);
+        assertThat(routers.liveAtVenue()).isPositive();
+    }
+
+    private void renew() {
+        routers.ask(front -> front.renewLease(LEASE, front.now()));
+    }
+
+    /** Each renewal goes to the next router, whether or not that one lives, and whatever became of the last. */
+    private void keepTrying(int millis) {
+        for (int passed = 0; passed < millis; passed += TTL_MILLIS / 4) {
+            CompletableFuture<?> unused = routers.nodes
+                    .get(renewals++ % routers.nodes.size())
+                    .send(front -> front.renewLease(LEASE, front.now()));
+            routers.runFor(TTL_MILLIS / 4);
+        }
+    }
+
+    private RefusalCode refusalOfSubmit(String id) {
+        return routers.refused(routers.send(front -> front.submit(key(id), LEASED)))
+                .code();
+    }
+}

@@ -1,0 +1,133 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.Leases;
+import io.crossvenue.core.gateway.TokenBucket;
+import io.crossvenue.core.ledger.CancelCommand;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Caller;
+import io.crossvenue.router.call.LastWord;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.reads.SharedConfirmations;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+
+/**
+ * A leader's watch over its shard's leases. The log holds only that a lease began, changed its length or lapsed. Renewals
+ * stay in this memory, so a new leader gives every lease its whole length again.
+ */
+public final class LeaseKeeper {
+    /** A new leader adds this to each lease, for the fronts to find it. */
+    static final long TAKEOVER_NS = 500 * Time.MILLIS;
+
+    /** How many leases a trader may begin, or give a new length, in a second. Only those are logged. */
+    static final int LOGGED_PER_SEC = 200;
+
+    private final RouterContext context;
+    private final LeaderTerm term;
+    private final Ledger committed;
+    private final SharedConfirmations confirmations;
+    private final BooleanSupplier takesCalls;
+    private final ServedTime served;
+    private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
+    private final Map<String, TokenBucket> logged = new HashMap<>();
+
+    /** @param dueNs by the served time */
+    private record Renewal(long dueNs, ChangeDate date) {}
+
+    public LeaseKeeper(
+            RouterContext context,
+            LeaderTerm term,
+            Ledger committed,
+            SharedConfirmations confirmations,
+            BooleanSupplier takesCalls) {
+        this.context = context;
+        this.term = term;
+        this.committed = committed;
+        this.confirmations = confirmations;
+        this.takesCalls = takesCalls;
+        served = new ServedTime(term::nowNs);
+    }
+
+    public void start(CallHandlers handlers) {
+        handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
+        for (Lease lease : leases().all()) {
+            renewals.put(lease.id(), new Renewal(dueNs(lease) + TAKEOVER_NS, ChangeDate.NONE));
+        }
+        look();
+    }
+
+    private void renew(Caller caller, Lease lease) {
+        LastWord lastWord = context.lastWord(caller);
+        lastWord.checkAge();
+        Renewal last = renewals.get(lease.id());
+        if (last != null && last.dueNs <= served.nowNs()) {
+            lapse(lease.id());
+        }
+        boolean unchanged = lease.equals(leases().get(lease.id()));
+        if (!unchanged) {
+            lastWord.checkRenewal(last == null ? ChangeDate.NONE : last.date);
+            requireRate(lease.id().trader());
+            term.leader.propose(new CancelCommand.PutLease(lease));
+        }
+        renewals.put(lease.id(), new Renewal(dueNs(lease), lastWord.date()));
+
+        Notice saved = new Notice.Saved(caller.id());
+        if (unchanged && lease.equals(committed.cancels().leases().get(lease.id()))) {
+            confirmations.whenConfirmed(() -> caller.tell(saved));
+        } else {
+            term.tellWhenCommitted(caller, saved);
+        }
+    }
+
+    private void requireRate(String trader) {
+        TokenBucket bucket =
+                logged.computeIfAbsent(trader, name -> new TokenBucket(LOGGED_PER_SEC, 1, 1, term.nowNs()));
+        if (!bucket.has(0, term.nowNs())) {
+            throw new Refusal(
+                    RefusalCode.TOO_FAST,
+                    "a trader may begin a lease, or change its ttlMs, at most " + LOGGED_PER_SEC + " times a second");
+        }
+        bucket.take();
+    }
+
+    private void look() {
+        term.after(ServedTime.PROOF_EVERY_NS, this::look);
+        if (!renewals.isEmpty()) {
+            term.whenConfirmed(this::lapseOverdue);
+        }
+    }
+
+    private void lapseOverdue() {
+        if (takesCalls.getAsBoolean()) {
+            served.proved();
+            long nowNs = served.nowNs();
+            renewals.entrySet().stream()
+                    .filter(each -> each.getValue().dueNs <= nowNs)
+                    .map(Map.Entry::getKey)
+                    .toList()
+                    .forEach(this::lapse);
+        }
+    }
+
+    private void lapse(Lease.Id id) {
+        renewals.remove(id);
+        term.hurry();
+        term.leader.propose(new CancelCommand.LapseLease(id));
+    }
+
+    private long dueNs(Lease lease) {
+        return served.nowNs() + lease.ttlMillis() * Time.MILLIS;
+    }
+
+    private Leases leases() {
+        return term.leader.ahead().cancels().leases();
+    }
+}
