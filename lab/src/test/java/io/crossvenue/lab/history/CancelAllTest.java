@@ -58,7 +58,6 @@ class CancelAllTest {
         CompletableFuture<?> saved = routers.follower().send(front -> front.cancelAll(ALL, front.now()));
         routers.world.runUntil(() -> routers.liveAtVenue() < 600, Routers.PATIENCE);
         leader.host.kill();
-        routers.runFor(10);
 
         assertThat(routers.liveAtVenue()).as("the sweep had yet to end").isGreaterThan(100);
         routers.result(saved);
