@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StandingCancelsTest {
-    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100, 5_000, TimeInForce.GTC, 0);
+    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 5_000, TimeInForce.GTC, 0);
 
     private final StandingCancels cancels = new StandingCancels(StandingCancels.State.NONE);
 

@@ -34,7 +34,7 @@ class CancelAllTest {
     @Test
     void onlyTheMatchingOrdersGo() {
         Terms labelled = RESTING.with(OrderOptions.NONE.withAccount("a"));
-        Terms sell = new Terms(Side.SELL, Outcome.YES, 100, 9_000, TimeInForce.GTC, 0, labelled.options());
+        Terms sell = new Terms(Side.SELL, Outcome.YES, 100_00, 9_000, TimeInForce.GTC, 0, labelled.options());
         routers.rest("plain");
         routers.ask(front -> front.submit(key("buy"), labelled));
         routers.ask(front -> front.submit(key("sell"), sell));

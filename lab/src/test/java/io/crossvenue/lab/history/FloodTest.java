@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -74,7 +75,7 @@ class FloodTest {
         refused.values()
                 .forEach(some -> assertThatThrownBy(() -> routers.order(prefix + some.get(0)))
                         .cause()
-                        .hasFieldOrPropertyWithValue("kind", Refusal.Kind.NOT_FOUND));
+                        .hasFieldOrPropertyWithValue("code", RefusalCode.NOT_FOUND));
 
         routers.runFor(3_000);
         assertThat(routers.order(resting).status()).isEqualTo(Status.CANCELLED);
