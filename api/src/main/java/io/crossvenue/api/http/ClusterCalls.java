@@ -84,7 +84,7 @@ final class ClusterCalls {
                 "Operator {} vouches for recovering without what router {} had",
                 call.trader().name(),
                 gone);
-        return local.vouchWithout(gone).thenApply(done -> HttpAnswer.empty(202));
+        return local.vouchWithout(gone).thenApplyAsync(done -> HttpAnswer.empty(202), apiThread.loop());
     }
 
     CompletableFuture<HttpAnswer> isolate(HttpCall call) {
