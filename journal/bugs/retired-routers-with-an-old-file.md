@@ -16,6 +16,10 @@ Holding the recovery for an operator, with nothing stored, would have lasted onl
 The venues then show the loss, so they start with the kill switch on and refuse the repeats of orders that they lack.
 A second model-run developer checked this. Their disks, files and peers are also those of a cluster that never grew and only lost power. A mark of the retirement would have to outlast a restore of the whole machine.
 
+**The venue can hold that mark.** Logons now carry a password from each venue's `passwordFile`, and retiring a router includes changing it. Restored routers have the old one, so no venue lists its children to them, and they take no order.
+They still elect a leader, which is what the marked tests show. The password is read at a router's start, like its certificates: reading it at each logon would save a restart, but would put a file's read on a shard's thread.
+`ChangedPasswordTest` has the restore, and a change of password under trading.
+
 Once the sides meet, [both stop](added-routers-undo-a-restore.md) and keep their data. That was tried on real processes, with three shards and the added routers frozen while the restored ones traded.
 The added side was then kept. It had its six orders and started with the kill switch on. Each side answered the other's repeats with 504, and nothing traded twice.
 

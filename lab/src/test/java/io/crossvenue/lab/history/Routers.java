@@ -475,6 +475,9 @@ final class Routers {
         /** From its next start, its file gives its venues this logonName. */
         String logonName;
 
+        /** From its next start, it logs on to its venues with this password. */
+        String password;
+
         /** While this is set, nothing passes on the connections that it opens to its peers. */
         boolean dialsCut;
 
@@ -517,13 +520,18 @@ final class Routers {
                     all.peerTls(),
                     all.replication(),
                     all.venues().stream()
-                            .map(venue -> logonName == null
-                                    ? venue
-                                    : new RouterSettings.VenueEndpoint(
-                                            venue.terms().loggingOnAs(logonName),
-                                            venue.adapter(),
-                                            venue.address(),
-                                            venue.tls()))
+                            .map(venue -> new RouterSettings.VenueEndpoint(
+                                    logonName == null
+                                            ? venue.terms()
+                                            : venue.terms().loggingOnAs(logonName),
+                                    venue.adapter(),
+                                    new VenueAddress(
+                                            venue.address().name(),
+                                            venue.address().orders(),
+                                            venue.address().feed(),
+                                            venue.address().settings(),
+                                            password),
+                                    venue.tls()))
                             .toList(),
                     lacksFirstDesk || firstDesk != null ? () -> firstDesk : all.firstDesk(),
                     all.keepInMemoryMillis(),
