@@ -100,7 +100,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
         guarantees = (client.givesLists() ? Guarantees.ALL : Guarantees.ALL.withoutLists())
                 .withExpiry(client.expiryStepMicros())
                 .withImmediateExpiry(client.expiresImmediate())
-                .withReduce(client.reduces());
+                .withReduce(client.reduces())
+.withListedTotals(true);
         router.loggedOn(venueMicros);
     }
 

@@ -284,6 +284,30 @@ public abstract class AdapterContract {
                 listed);
     }
 
+    /** The rest of such a child is routed again with no query, so too small a total would overfill. */
+    @Test
+    public final void aVenueThatIsSaidToListTotalsListsAnEndedChildWithItsFilledSize() throws InterruptedException {
+        venue.offer(60);
+        Logon logon = logOn();
+        assumeTrue(call(logon.session::guarantees).listsTotals());
+        VenueOrder child = place(logon, "A-1", OFFER_PRICE, false);
+        logon.events.await(Found.class, Found::tellsOfTrade);
+        run(() -> logon.session.cancel(child));
+        queryUntil(logon, child, ChildState.CANCELLED);
+
+        run(() -> logon.session.list("L1", logon.venueMicros, 0));
+
+        List<ListedChild> listed = logon.events
+                .await(StatusPage.class, page -> page.requestId().equals("L1"))
+                .children();
+        assertEquals(
+                List.of(List.of("A-1", false, 60L)),
+                listed.stream()
+                        .map(each -> List.of(each.childId(), each.open(), each.filled()))
+                        .toList(),
+                "each listed child's id, whether it is open, and its filled size");
+    }
+
     @Test
     public final void aVenueThatIsSaidToReportBustsAnswersForThem() throws InterruptedException {
         Logon logon = logOn();

@@ -35,7 +35,7 @@ final class ChildCancels {
         } else if (watch.asked == 0) {
             cancelUnlessAbsent(watch);
         } else {
-            poller.scheduler.cancel(watch);
+            enqueue(watch);
         }
     }
 
@@ -48,8 +48,12 @@ final class ChildCancels {
         if (watch.absent) {
             watch.cancelDeferred = true;
         } else {
-            poller.scheduler.cancel(watch);
+            enqueue(watch);
         }
+    }
+
+    private void enqueue(ChildWatch watch) {
+        poller.scheduler.cancel(watch, () -> listener.distance(watch.order));
     }
 
     void disconnected(List<ChildWatch> written) {
@@ -63,7 +67,7 @@ final class ChildCancels {
                 && time.nowNs() - watch.cancelSentNs > poller.timing.roundTripNs(0.9) + poller.timing.statusLagNs();
         if (watch.cancelDeferred || overdue || (justArrived && !ordered)) {
             listener.count(RoutingEvent.CANCEL_REPEATED);
-            poller.scheduler.cancel(watch);
+            enqueue(watch);
         }
     }
 

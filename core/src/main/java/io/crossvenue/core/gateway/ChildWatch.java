@@ -15,6 +15,8 @@ final class ChildWatch extends Inquiry {
 
     final long order;
     final long orderExpiresMicros;
+    /** Its order expires, and only a cancel will end it by then. */
+    final boolean outlivesItsOrder;
 
     /** How old its parent was when it was made, if that is an immediate order; else negative. */
     final long parentAgeNs;
@@ -64,6 +66,10 @@ final class ChildWatch extends Inquiry {
 
     /** Its venue did not have it long after it should have arrived, and has not told of it since. */
     boolean absent;
+    /** A list has given it an impossible size, so no list settles it. */
+    boolean listedImpossibly;
+    /** Which of this leader's logons, counted from 1, last sent the child or saw it live. */
+    int liveInLogon;
 
     long proposedNs;
     long writtenNs = NEVER;
@@ -87,6 +93,8 @@ final class ChildWatch extends Inquiry {
         super(order.terms(), child);
         this.order = order.number();
         orderExpiresMicros = order.terms().expireAtMicros();
+        outlivesItsOrder =
+                orderExpiresMicros != 0 && child.intent().resting() && !child.intent().expiresInTime();
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;

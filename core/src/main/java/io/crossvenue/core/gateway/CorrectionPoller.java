@@ -14,7 +14,7 @@ public final class CorrectionPoller {
     private static final long EVERY_NS = 2_000 * Time.MILLIS;
     private static final long UNANSWERED_NS = 500 * Time.MILLIS;
 
-    /** After a page that may not be the last, or when no query could be spared. */
+    /** After a page that may not be the last. */
     private static final long SOON_NS = 50 * Time.MILLIS;
 
     private final Time time;
@@ -73,18 +73,13 @@ public final class CorrectionPoller {
         }
     }
 
-    private void poll(long sinceNs) {
+    private void poll() {
         VenueConnection session = poller.session();
         if (session == null) {
             pollAfter(UNANSWERED_NS);
-        } else if (poller.scheduler.takeSpareQuery()) {
-            send(session);
-        } else if (time.nowNs() - sinceNs < EVERY_NS) {
-            alarm = time.after(SOON_NS, () -> poll(sinceNs));
         } else {
-            // Queries may stay scarce all day, so this one now takes its turn with the urgent ones.
-            pollAfter(EVERY_NS);
-            poller.scheduler.queueSideQuery(this, () -> send(session));
+            pollAfter(EVERY_NS); // The request is dropped if the session ends first.
+            poller.scheduler.page(this, false, () -> send(session));
         }
     }
 
@@ -103,6 +98,6 @@ public final class CorrectionPoller {
 
     private void pollAfter(long delayNs) {
         alarm.cancel();
-        alarm = time.after(delayNs, () -> poll(time.nowNs()));
+        alarm = time.after(delayNs, this::poll);
     }
 }

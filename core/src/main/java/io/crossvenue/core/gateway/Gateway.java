@@ -1,5 +1,6 @@
 package io.crossvenue.core.gateway;
 
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
@@ -78,6 +79,16 @@ public final class Gateway {
 
         void count(RoutingEvent event);
 
+        /** How far the order's nearest child rests behind its venue's best price. */
+        default int distance(long order) {
+            return 0;
+        }
+
+        /** The time on the venue's clock through which its lists have been read, or 0 if that is not known. */
+        default long listedThroughMicros(String venue) {
+            return 0;
+        }
+
         /** Whether the desk has never given the venue another finality. It is asked about children that do not store theirs. */
         default boolean alwaysOrdered(String venue) {
             return false;
@@ -96,14 +107,22 @@ public final class Gateway {
         this.shards = shards;
         this.time = time;
         this.listener = listener;
-        poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener);
+        poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener, this::queriesBackedUp);
         timing = poller.timing;
         expiry = new VenueExpiry(time, poller, queryTiming);
         corrections = new CorrectionPoller(time, poller);
-        massStatus = new MassStatus(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
         replies = new ReplyJudge(venue.name(), time, poller, expiry, reductions, listener);
+        massStatus = new MassStatus(
+                time,
+                poller,
+                new ListedChildren(time, poller, replies, listener),
+                () -> listener.listedThroughMicros(venue.name()));
         impossibleFigures = new ImpossibleFigures(venue.name(), poller, corrections, listener);
+    }
+
+    private void queriesBackedUp() {
+        massStatus.catchUpIfWorthIt();
     }
 
     public VenueTerms terms() {
@@ -247,6 +266,27 @@ public final class Gateway {
     public boolean absent(String childId) {
         ChildWatch watch = poller.watch(childId);
         return watch != null && watch.absent;
+    }
+
+    /** How long ago the venue's last whole list held; {@link Long#MAX_VALUE} if that is not known. */
+    public long sinceListedNs() {
+        long throughMicros = listener.listedThroughMicros(venue.name());
+        return throughMicros == 0 || !poller.guarantees().listsOrders()
+                ? Long.MAX_VALUE
+                : Math.abs(timing.venueMicros(time.nowNs()) - throughMicros) * 1_000;
+    }
+
+    /**
+     * Whether the child was live on this connection, and no later logon, such as a pull's, can have ended it. A venue
+     * reports to the newest connection, and on an {@code ordered} one a logon closes ours.
+     *
+     * @param pushed the end came in a report that we had not asked for
+     */
+    public boolean endedUnderOurLogon(String childId, boolean pushed) {
+        ChildWatch watch = poller.watch(childId);
+        boolean exclusive =
+                venue.finality() == Finality.ORDERED && poller.guarantees().keeps(Finality.ORDERED);
+        return watch != null && poller.seenLiveSinceLogon(watch) && (pushed || exclusive);
     }
 
     public boolean cancelling(String childId) {

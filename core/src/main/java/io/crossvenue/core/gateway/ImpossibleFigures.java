@@ -28,11 +28,14 @@ public final class ImpossibleFigures {
         listener.untrustworthy(venue, childId, "listed a correction with an impossible size, price or fee");
     }
 
-    /** Call it before the page is read, which then cannot pass for the child's confirmation. */
+    /** Call it before the page is read, which then cannot pass for the child's confirmation or its end. */
     public void inList(String childId) {
         ChildWatch watch = poller.watch(childId);
-        if (watch != null && watch.quiet() && watch.expired == null) {
-            poller.askAboutNow(watch);
+        if (watch != null) {
+            watch.listedImpossibly = true;
+            if (watch.quiet() && watch.expired == null) {
+                poller.askAboutNow(watch);
+            }
         }
         listener.untrustworthy(venue, childId, "listed it with an impossible size");
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.core.gateway;
 
+import io.crossvenue.core.history.History;
+import java.util.function.LongSupplier;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
@@ -9,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a venue's list of this session's children, a page at a time and within the message limits. It asks for a page
- * until it comes, and begins the list again on a new connection. It concludes nothing. The {@link StatusPoller} sees every
- * page, and after a logon may have a list of its own read first.
+ * until it comes, and begins the list again on a new connection. It concludes nothing. {@link ListedChildren} sees every
+ * page. After a logon, and whenever many children wait for a query, a list is read just to spare those queries.
  */
 public final class MassStatus {
     private static final long ASK_AGAIN_NS = 50 * Time.MILLIS;
@@ -19,14 +21,23 @@ public final class MassStatus {
     private static final long PAGE_TIME_MAX_NS = 250 * Time.MILLIS;
 
     /** Reading a page takes the thread that trading needs. */
-    private static final long BETWEEN_LOGON_PAGES_NS = 5 * Time.MILLIS;
+    private static final long BETWEEN_CATCH_UP_PAGES_NS = 5 * Time.MILLIS;
+
+    /** The children on a page, as the simulated venues have it. It only decides whether a list is worth its queries. */
+    private static final int USUAL_PAGE = 200;
+    /** A list may spare no query after all, so such lists get only a part of the time, and so of the queries. */
+    private static final int REST_PER_CATCH_UP = 3;
+
+    private static final long REST_LEAST_NS = 250 * Time.MILLIS;
 
     private final Time time;
     private final StatusPoller poller;
+    private final ListedChildren children;
+    private final LongSupplier listedThroughMicros;
     private @Nullable Reader reader;
 
     /** Goes ahead of the reader's list, unless that is urgent, and so will serve as well. */
-    private @Nullable Reader afterLogon;
+    private @Nullable Reader catchUp;
 
     /** Of the page that is awaited; empty if none is. */
     private String requestId = "";
@@ -42,6 +53,7 @@ public final class MassStatus {
     private long turns;
 
     private long firstLogonMicros = Long.MAX_VALUE;
+    private long restUntilNs;
     private long sinceMicros;
     private long asOfMicros;
 
@@ -72,7 +84,10 @@ public final class MassStatus {
         void ended(long asOfMicros, boolean current);
     }
 
-    MassStatus(Time time, StatusPoller poller) {
+    MassStatus(Time time, StatusPoller poller, ListedChildren children, LongSupplier listedThroughMicros) {
+        this.children = children;
+        this.listedThroughMicros = listedThroughMicros;
+        restUntilNs = time.nowNs();
         this.time = time;
         this.poller = poller;
     }
@@ -80,16 +95,33 @@ public final class MassStatus {
     /** Starts now, or at the next logon. It replaces the last reader. */
     public void read(Reader next) {
         reader = next;
-        if (afterLogon == null || next.urgent()) {
-            afterLogon = null;
+        if (catchUp == null || next.urgent()) {
+            catchUp = null;
             begin();
         }
     }
 
     void connected(long venueMicros, boolean listWanted) {
-        afterLogon = listWanted && (reader == null || !reader.urgent()) ? new OpenChildren() : null;
+        catchUp = listWanted && (reader == null || !reader.urgent()) ? new CatchUp() : null;
         firstLogonMicros = Math.min(firstLogonMicros, venueMicros);
         begin();
+    }
+
+    /** Many queries are waiting. A list that is being read will serve as well as a new one. */
+    void catchUpIfWorthIt() {
+        if (current() == null && time.nowNs() - restUntilNs >= 0) {
+            restUntilNs = time.nowNs() + REST_LEAST_NS;
+            if (sparesManyQueries()) {
+                catchUp = new CatchUp();
+                begin();
+            }
+        }
+    }
+
+    /** Whether a list could settle more waiting children than it has pages, and than a second's queries would. */
+    private boolean sparesManyQueries() {
+        long many = Math.max((long) poller.scheduler.queriesPerSec(), 2L * poller.watched() / USUAL_PAGE);
+        return poller.scheduler.moreWaitToAskThan(many, children::couldSettle);
     }
 
     void received(StatusPage page) {
@@ -102,7 +134,7 @@ public final class MassStatus {
         pageTimeNs = Math.min(time.nowNs() - askedNs, PAGE_TIME_MAX_NS);
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
         poller.resting.listGoesOn(reading.urgent());
-        poller.listed(page);
+        children.read(page);
         long turn = turns;
         reading.page(page.children(), () -> {
             if (turn != turns || poller.session() == null) {
@@ -112,7 +144,7 @@ public final class MassStatus {
                 request(reading, page.nextCursor());
             } else {
                 poller.resting.listEnded();
-                if (afterLogon == null) {
+                if (catchUp == null) {
                     reader = null;
                 }
                 reading.ended(asOfMicros, asOfMicros >= firstLogonMicros);
@@ -121,7 +153,7 @@ public final class MassStatus {
     }
 
     private @Nullable Reader current() {
-        return afterLogon == null ? reader : afterLogon;
+        return catchUp == null ? reader : catchUp;
     }
 
     private void begin() {
@@ -150,7 +182,7 @@ public final class MassStatus {
     private void ask(Reader reading, long cursor, int asked) {
         VenueConnection session = poller.session();
         if (session != null) {
-            poller.scheduler.page(reading.urgent(), () -> {
+            poller.scheduler.page(this, reading.urgent() || catchUp != null || sparesManyQueries(), () -> {
                 askedNs = asked == 0 ? time.nowNs() : askedNs;
                 long delayNs = ASK_AGAIN_NS + 2 * Math.max(poller.timing.roundTripNs(0.9), pageTimeNs);
                 alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(reading, cursor, asked + 1));
@@ -162,14 +194,20 @@ public final class MassStatus {
     private void stopAsking() {
         requestId = "";
         alarm.cancel();
-        poller.scheduler.forgetPage();
+        poller.scheduler.forgetPage(this);
     }
 
-    /** Asks for the children that are open now. */
-    private final class OpenChildren implements Reader {
+    /** Asks for the open children, and for those that have ended since the last whole list if their totals are of use. */
+    private final class CatchUp implements Reader {
+        private final long beganNs = time.nowNs();
+
         @Override
         public long sinceMicros(long venueMicros) {
-            return venueMicros;
+            if (!poller.guarantees().listsTotals()) {
+                return venueMicros;
+            }
+            long through = listedThroughMicros.getAsLong();
+            return through == 0 ? venueMicros - History.LIST_MARGIN_MICROS : Math.min(through, venueMicros);
         }
 
         @Override
@@ -178,13 +216,13 @@ public final class MassStatus {
         }
 
         @Override
-        public void page(List<ListedChild> children, Runnable next) {
-            time.after(BETWEEN_LOGON_PAGES_NS, next);
+        public void page(List<ListedChild> listed, Runnable next) {
+            time.after(BETWEEN_CATCH_UP_PAGES_NS, next);
         }
 
         @Override
         public boolean enough() {
-            return poller.resting.allConfirmed();
+            return poller.resting.allConfirmed() && !poller.scheduler.cancelsWait() && !poller.scheduler.moreWaitToAskThan(1, children::couldSettle);
         }
 
         @Override
@@ -194,7 +232,8 @@ public final class MassStatus {
 
         @Override
         public void ended(long asOfMicros, boolean current) {
-            afterLogon = null;
+            restUntilNs = time.nowNs() + Math.max(REST_LEAST_NS, REST_PER_CATCH_UP * (time.nowNs() - beganNs));
+            catchUp = null;
             begin();
         }
     }

@@ -1,5 +1,8 @@
 package io.crossvenue.core.gateway;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
+import java.util.function.IntSupplier;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import java.util.Collection;
@@ -10,12 +13,12 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then urgent queries,
- * then those about stuck children, then new children, then sweeps. A page of a mass status is a query of either kind. A child waits in each queue at most
- * once, which bounds them. Whatever the limits, a long queue leaves in turns, and only as fast as the venue answers.
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then the pages of lists, urgent
+ * queries, those about stuck children, new children and sweeps. A long run of cancels leaves a small share to the pages and
+ * urgent queries. A child waits in each queue at most once, which bounds them. Whatever the limits, a long queue leaves in
+ * turns, and only as fast as the venue answers.
  */
 final class MessageScheduler {
     /** The venue's bucket and ours see a message at different times, so we stay a little inside it. */
@@ -28,13 +31,20 @@ final class MessageScheduler {
     private static final double UNREAD_SEC = 0.4;
 
     /** Shares of the burst. Early withdrawals count on the first, for the cancels that they leave until an expiry. */
-    private static final double KEPT_FOR_CANCELS = 0.2;
+    private static final double KEPT_FOR_EXPIRIES = 0.15;
 
+    private static final double KEPT_FOR_CANCELS = 0.2;
     private static final double KEPT_FROM_CHILDREN = 0.25;
     private static final double KEPT_FROM_SWEEPS = 0.3;
     /** Stuck children are asked about for as long as they last, so together they get only this share of the queries. */
     private static final double STUCK_SHARE = 0.25;
 
+    /** Some cancels' answers are lost, and their orders must not wait for the end of a mass cancel. */
+    private static final int CANCELS_PER_QUERY = 9;
+    /** A page that is not urgent waits this long for a query that can be spared, or longer where queries are very few. */
+    private static final long PAGE_PATIENCE_NS = 250 * Time.MILLIS;
+
+    private static final double QUERIES_PER_PATIENT_PAGE = 4;
     private static final long RETRY_NS = 5 * Time.MILLIS;
 
     /** Cancels and queries in each {@link #RETRY_NS}, so that the thread reads the replies in between. */
@@ -54,7 +64,8 @@ final class MessageScheduler {
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final QuerySender sendQuery;
-    private final Set<ChildWatch> cancels = new LinkedHashSet<>();
+    private final Runnable queriesBackedUp;
+    private final CancelBacklog cancels = new CancelBacklog();
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -65,20 +76,24 @@ final class MessageScheduler {
     /** Queries that no watch waits for, by their subject. They take turns with the urgent ones, so that neither starves. */
     private final Map<Object, Runnable> sideQueries = new LinkedHashMap<>();
 
+    /** By the reader of each list, the request for its next page. */
+    private final Map<Object, Page> pages = new LinkedHashMap<>();
+
     private int unwritten;
 
     /** If a cancel's answer is lost, the query that follows frees its place. */
     private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
 
     private boolean sideQueriesTurn = true;
-    private @Nullable Runnable page;
-    private double keptFromPage;
+    private int cancelsInARow;
     private LearnedLimit messages;
     private LearnedLimit queries;
     private TokenBucket stuckQueries;
     private boolean retrying;
     private long turnStartNs;
     private int sentInTurn;
+
+    private record Page(Runnable send, long urgentFromNs) {}
 
     interface QuerySender {
         /** The flag says whether the query was counted against the share of stuck children. */
@@ -91,7 +106,9 @@ final class MessageScheduler {
             int shards,
             VenueHealth health,
             Consumer<ChildWatch> sendCancel,
-            QuerySender sendQuery) {
+            QuerySender sendQuery,
+ Runnable queriesBackedUp) {
+        this.queriesBackedUp = queriesBackedUp;
         this.time = time;
         this.health = health;
         turnStartNs = time.nowNs();
@@ -127,6 +144,10 @@ final class MessageScheduler {
         return messages.configuredPerSec;
     }
 
+    double queriesPerSec() {
+        return queries.perSec();
+    }
+
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {
         return messages.has(0.6, time.nowNs()) && queries.has(0.6, time.nowNs());
@@ -148,8 +169,9 @@ final class MessageScheduler {
         watch.unwritten = false;
     }
 
-    void cancel(ChildWatch watch) {
-        cancels.add(watch);
+    /** The child's distance from the market is worked out only if other cancels are waiting. */
+    void cancel(ChildWatch watch, IntSupplier distance) {
+        cancels.add(watch, cancels.isEmpty() ? 0 : distance.getAsInt());
         pump();
     }
 
@@ -162,14 +184,23 @@ final class MessageScheduler {
         pump();
     }
 
+    boolean cancelsWait() {
+ return !cancels.isEmpty();
+ }
+
     int strayCancelsWaiting() {
         return strayCancels.size();
     }
 
-    void page(boolean urgently, Runnable send) {
-        page = send;
-        keptFromPage = urgently ? 0 : KEPT_FROM_SWEEPS;
+    /** A reader whose request is still waiting keeps that one. */
+    void page(Object reader, boolean urgently, Runnable send) {
+        long patienceNs = Math.max(PAGE_PATIENCE_NS, (long) (QUERIES_PER_PATIENT_PAGE * 1e9 / queries.perSec()));
+        pages.putIfAbsent(reader, new Page(send, time.nowNs() + (urgently ? 0 : patienceNs)));
         pump();
+    }
+
+    void forgetPage(Object reader) {
+        pages.remove(reader);
     }
 
     void queueSideQuery(Object subject, Runnable send) {
@@ -181,8 +212,18 @@ final class MessageScheduler {
         return sideQueries.containsKey(subject);
     }
 
-    void forgetPage() {
-        page = null;
+    void forgetSideQuery(Object subject) {
+        sideQueries.remove(subject);
+    }
+
+    /** Whether more than that many such children wait for a query. */
+    boolean moreWaitToAskThan(long count, Predicate<ChildWatch> such) {
+        return urgent.size() + sweeps.size() > count
+                && Stream.concat(urgent.stream(), sweeps.stream())
+                                .filter(such)
+                                .limit(count + 1)
+                                .count()
+                        > count;
     }
 
     void ask(ChildWatch watch) {
@@ -219,7 +260,7 @@ final class MessageScheduler {
         sweeps.clear();
         strayCancels.clear();
         sideQueries.clear();
-        forgetPage();
+        pages.clear();
     }
 
     void overLimit(boolean query, long ageNs, long roundTripNs) {
@@ -228,49 +269,82 @@ final class MessageScheduler {
 
     private void pump() {
         long now = time.nowNs();
-        while (!cancels.isEmpty() && cancelsUnanswered.size() < UNANSWERED_MAX && roomForMessage(0, now)) {
-            takeMessage();
-            ChildWatch watch = first(cancels);
-            cancelsUnanswered.add(watch);
-            sendCancel.accept(watch);
-        }
-        while (!strayCancels.isEmpty() && roomForMessage(0, now)) {
+        sendCancels(now);
+        while (!strayCancels.isEmpty() && roomForMessage(0, PER_TURN, now)) {
             takeMessage();
             first(strayCancels.values()).run();
         }
-        Runnable sendPage = page;
-        if (sendPage != null && takeQuery(keptFromPage, now)) {
-            forgetPage();
-            sendPage.run();
+        while (askPressing(KEPT_FOR_CANCELS, now)) {
+            // Each call sends one query.
         }
-        while (!sideQueries.isEmpty() && (sideQueriesTurn || urgent.isEmpty()) && takeQuery(0, now)) {
-            sideQueriesTurn = false;
-            first(sideQueries.values()).run();
-        }
-        while (!urgent.isEmpty() && takeQuery(0, now)) {
-            askFirst(urgent, false);
-        }
-        while (!stuck.isEmpty() && stuckQueries.has(0, now) && takeQuery(0, now)) {
+        while (!stuck.isEmpty() && stuckQueries.has(0, now) && takeQuery(false, KEPT_FOR_CANCELS, now)) {
             stuckQueries.take();
             askFirst(stuck, true);
         }
-        while (!sweeps.isEmpty() && takeQuery(KEPT_FROM_SWEEPS, now)) {
+        while (!sweeps.isEmpty() && takeSpareQuery()) {
             askFirst(sweeps, false);
         }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
-                && page == null
+                && pages.isEmpty()
                 && sideQueries.isEmpty()
                 && urgent.isEmpty()
                 && stuck.isEmpty()
                 && sweeps.isEmpty();
         if (!retrying && !idle) {
             retrying = true;
-            time.after(RETRY_NS, () -> {
-                retrying = false;
-                pump();
-            });
+            time.after(RETRY_NS, this::retry);
         }
+    }
+
+    private void retry() {
+        retrying = false;
+        if (urgent.size() + sweeps.size() > queries.perSec()) {
+            queriesBackedUp.run();
+        }
+        pump();
+    }
+
+    /** A backlog leaves part of the burst to the children that are about to expire, and no query gets ahead of those. */
+    private void sendCancels(long now) {
+        while (!cancels.isEmpty() && cancelsUnanswered.size() < UNANSWERED_MAX) {
+            long soonMicros = time.latestMicros() + VenueExpiry.CANCEL_AHEAD_MAX_MICROS;
+            boolean hurried = cancels.expiringBy(soonMicros) != null;
+            if (!roomForMessage(hurried || cancels.size() == 1 ? 0 : KEPT_FOR_EXPIRIES, PER_TURN, now)) {
+                return;
+            } else if (!hurried && cancelsInARow >= CANCELS_PER_QUERY && askPressing(0, now)) {
+                continue;
+            }
+            long backlogMicros = (long) (cancels.size() * 1e6 / messages.perSec());
+            ChildWatch expiring = cancels.expiringBy(soonMicros + backlogMicros);
+            ChildWatch watch = expiring == null ? cancels.nearest() : expiring;
+            cancels.remove(watch);
+            cancelsInARow++;
+            takeMessage();
+            cancelsUnanswered.add(watch);
+            sendCancel.accept(watch);
+        }
+    }
+
+    /** Sends one page's request or one query that something waits for, if it can while leaving that share of the burst. */
+    private boolean askPressing(double kept, long now) {
+        for (Map.Entry<Object, Page> each : pages.entrySet()) {
+            Page page = each.getValue();
+            if (now - page.urgentFromNs >= 0 ? takeQuery(false, kept, now) : takeSpareQuery()) {
+                pages.remove(each.getKey());
+                page.send.run();
+                return true;
+            }
+        }
+        if ((sideQueries.isEmpty() && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
+            return false;
+        } else if (!sideQueries.isEmpty() && (sideQueriesTurn || urgent.isEmpty())) {
+            sideQueriesTurn = false;
+            first(sideQueries.values()).run();
+        } else {
+            askFirst(urgent, false);
+        }
+        return true;
     }
 
     private void askFirst(Set<ChildWatch> waiting, boolean ofStuckShare) {
@@ -289,16 +363,14 @@ final class MessageScheduler {
 
     /** Spends a query, if one is left that nothing more urgent could need. */
     boolean takeSpareQuery() {
-        return takeQuery(KEPT_FROM_SWEEPS, time.nowNs());
+        return takeQuery(true, KEPT_FROM_SWEEPS, time.nowNs());
     }
 
-    private boolean takeQuery(double kept, long now) {
-        boolean sweep = kept > 0;
+    private boolean takeQuery(boolean sweep, double messagesKept, long now) {
         double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
         boolean behind = health.silent() || health.queriesUnread() > unreadMax;
-        boolean room = roomForMessage(kept, now)
-                && messages.has(KEPT_FOR_CANCELS, now)
-                && queries.has(kept, now)
+        boolean room = roomForMessage(messagesKept, sweep ? SWEEPS_MAX : PER_TURN, now)
+                && queries.has(sweep ? KEPT_FROM_SWEEPS : 0, now)
                 && health.answers().hasRoom(sweep)
                 && (!behind || trickle.has(0, now));
         if (room) {
@@ -307,16 +379,17 @@ final class MessageScheduler {
             }
             takeMessage();
             queries.take();
+            cancelsInARow = 0;
         }
         return room;
     }
 
-    private boolean roomForMessage(double kept, long now) {
+    private boolean roomForMessage(double kept, int perTurn, long now) {
         if (now - turnStartNs >= RETRY_NS) {
             turnStartNs = now;
             sentInTurn = 0;
         }
-        return sentInTurn < (kept > 0 ? SWEEPS_MAX : PER_TURN) && messages.has(kept, now);
+        return sentInTurn < perTurn && messages.has(kept, now);
     }
 
     private void takeMessage() {

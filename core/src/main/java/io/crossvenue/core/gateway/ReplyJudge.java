@@ -76,6 +76,9 @@ final class ReplyJudge {
                     report.atMicros(),
                     report.asOfMicros(),
                     report.executions().size());
+            if (watch != null && report.state() == ChildState.WORKING) {
+                poller.seenLive(watch, report.asOfMicros());
+            }
         } else {
             if (report.state() != ChildState.REJECTED) {
                 poller.health.traded();

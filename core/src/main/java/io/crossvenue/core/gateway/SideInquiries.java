@@ -44,6 +44,9 @@ final class SideInquiries {
                     all.stream().filter(each -> !each.equals(inquiry)).toList();
             return others.isEmpty() ? null : others;
         });
+        if (!byChild.containsKey(inquiry.venueOrder.childId())) {
+            poller.scheduler.forgetSideQuery(inquiry.venueOrder);
+        }
     }
 
     void heard(VenueReport report) {

@@ -56,6 +56,7 @@ final class StatusPoller {
     private @Nullable VenueConnection session;
     private long nextQueryId;
     private long childrenWritten;
+    private int logons;
     private long logonNs;
     private long logonMicros;
 
@@ -66,7 +67,8 @@ final class StatusPoller {
             Time time,
             QueryTiming queryTiming,
             QueryPace pace,
-            Gateway.Listener listener) {
+            Gateway.Listener listener,
+            Runnable queriesBackedUp) {
         this.time = time;
         this.queryTiming = queryTiming;
         this.pace = pace;
@@ -75,7 +77,7 @@ final class StatusPoller {
         health = new VenueHealth(time, timing);
         cancels = new ChildCancels(time, this, listener);
         sideInquiries = new SideInquiries(time, this);
-        scheduler = new MessageScheduler(time, venue, shards, health, cancels::send, this::sendQuery);
+        scheduler = new MessageScheduler(time, venue, shards, health, cancels::send, this::sendQuery, queriesBackedUp);
         resting = new RestingChildren(time, this::askInTurn, this::stuckSince);
         contactNs = time.nowNs(); // An earlier leader may have heard from the venue a moment ago.
         // An answer to an earlier leader's query can then never pass for an answer to ours.
@@ -119,6 +121,7 @@ final class StatusPoller {
 
     void written(ChildWatch watch) {
         watch.writtenNs = time.nowNs();
+        watch.liveInLogon = logons;
         childrenWritten++;
         scheduler.childWritten(watch);
         health.sent();
@@ -177,27 +180,19 @@ final class StatusPoller {
         }
     }
 
-    /**
-     * Any list brings a query for each quiet child that has moved on. After a logon it spares one for each that it shows
-     * as the ledger has it. A page from before the logon could hide a fill that was reported on the old connection.
-     */
-    void listed(StatusPage page) {
-        for (ListedChild listed : page.children()) {
-            ChildWatch watch = watches.get(listed.childId());
-            if (watch == null || !watch.quiet() || watch.expired != null) {
-                continue;
-            }
-            if (!listed.open() || listed.filled() > watch.filled) {
-                listener.count(RoutingEvent.CHANGE_FOUND_BY_LIST);
-                askInTurn(watch);
-            } else if (watch.heardNs <= logonNs
-                    && listed.filled() == watch.filled
-                    && page.asOfMicros() >= logonMicros) {
-                confirm(watch);
-            } else if (guarantees().reportsBusts()) {
-                watch.listedNs = time.nowNs(); // Without a list of corrections, only a query shows a bust.
-            }
+    /** The venue has said that the child was live at that time on its clock. */
+    void seenLive(ChildWatch watch, long asOfMicros) {
+        if (asOfMicros >= logonMicros) {
+            watch.liveInLogon = logons;
         }
+    }
+
+    boolean seenLiveSinceLogon(ChildWatch watch) {
+        return watch.liveInLogon != 0 && watch.liveInLogon == logons;
+    }
+
+    boolean isFirstWordSinceLogon(ChildWatch watch, long asOfMicros) {
+        return watch.heardNs <= logonNs && asOfMicros >= logonMicros;
     }
 
     /** Its cancel is about to be logged. */
@@ -251,6 +246,7 @@ final class StatusPoller {
     /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
     boolean connected(VenueConnection connection, long venueMicros) {
         session = connection;
+        logons++;
         logonNs = time.nowNs();
         logonMicros = venueMicros;
         health.connected();
@@ -383,7 +379,7 @@ final class StatusPoller {
     }
 
     /** The child rests just as the ledger says. */
-    private void confirm(ChildWatch watch) {
+    void confirm(ChildWatch watch) {
         stopWaiting(watch);
         watch.heardNs = time.nowNs();
         watch.asked = 0;
@@ -393,7 +389,7 @@ final class StatusPoller {
     }
 
     /** With a message that nothing more urgent needs. */
-    private void askInTurn(ChildWatch watch) {
+    void askInTurn(ChildWatch watch) {
         stopWaiting(watch);
         scheduler.sweep(watch);
     }

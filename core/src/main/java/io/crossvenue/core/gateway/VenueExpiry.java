@@ -23,7 +23,7 @@ public final class VenueExpiry {
     /** The part of that which is for the trip. A longer trip adds to it. */
     private static final long NEAR_TRIP_MICROS = 25_000;
     /** The trips of a slow spell outlast it, and must not keep orders from resting for long. */
-    private static final long CANCEL_AHEAD_MAX_MICROS = 1_000_000;
+    static final long CANCEL_AHEAD_MAX_MICROS = 1_000_000;
 
     /** A venue's clock that seems this little ahead is taken to agree, since the shard's may be the slow one. */
     static final long SLACK_MICROS = 100_000;

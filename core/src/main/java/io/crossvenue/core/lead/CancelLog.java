@@ -24,12 +24,14 @@ final class CancelLog {
     private final Ledger committed;
     private final Proposals proposals;
     private final Time time;
+    private final CancelsByHand byHand;
     private final Consumer<Runnable> whenCommitted;
 
     /** By venue and order, the cancels that wait for that venue's list. There may be a whole book of them, for hours. */
     private final Map<String, Map<Long, List<Runnable>>> waiting = new LinkedHashMap<>();
 
-    CancelLog(Ledger committed, Proposals proposals, Time time, Consumer<Runnable> whenCommitted) {
+    CancelLog(Ledger committed, Proposals proposals, Time time, CancelsByHand byHand, Consumer<Runnable> whenCommitted) {
+ this.byHand = byHand;
         this.committed = committed;
         this.proposals = proposals;
         this.time = time;
@@ -105,8 +107,12 @@ final class CancelLog {
         }
     }
 
-    /** Call it before the child's end is proposed, which would free its size. */
-    void cancelledOnRequest(Order order, Child child) {
+    /**
+     * Call it before the child's end is proposed, which would free its size.
+     *
+     * @param pushed the venue said so in a report that we had not asked for
+     */
+    void cancelledOnRequest(Order order, Child child, boolean pushed) {
         History history = proposals.ledger().history();
         // An order that waits for a sweep is as good as stopped. That sweep may be for this very loss.
         if (child.state().ended()
@@ -114,7 +120,9 @@ final class CancelLog {
                 || proposals.ledger().kills().by(order) != null) {
             return;
         }
-        if (!history.cancelMayBeUnlogged(order, child.venue())) {
+        if (byHand.explains(order, child, pushed)) {
+            byHand.stop(order, child);
+        } else if (!history.cancelMayBeUnlogged(order, child.venue())) {
             proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
         } else if (order.amending() == null) {
             // It was a move, a pull, or a trader's cancel made after a backup. Ending the order is safe in each case.

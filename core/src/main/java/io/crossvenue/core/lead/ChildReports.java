@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.desk.DeskChange;
@@ -89,7 +90,7 @@ final class ChildReports implements Gateway.Listener {
             return null;
         }
         if (report.cancelledOnRequest()) {
-            cancels.cancelledOnRequest(order, before);
+            cancels.cancelledOnRequest(order, before, report.queryId() == 0);
         } else if (report.state() == ChildState.FILLED) {
             cancels.sizeAtVenue(order, before, report.filled());
         }
@@ -143,6 +144,18 @@ final class ChildReports implements Gateway.Listener {
                 .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.PutVenues.class))
                 .flatMap(put -> put.venues().stream())
                 .allMatch(terms -> !terms.name().equals(venue) || terms.finality() == Finality.ORDERED);
+    }
+
+    @Override
+    public int distance(long number) {
+        Order order = proposals.ledger().orders().byNumber(number);
+        return order == null ? 0 : routing.recalls.distance(order);
+    }
+
+    @Override
+    public long listedThroughMicros(String venue) {
+        HistoryState.Checkpoint checkpoint = proposals.ledger().history().checkpoint(venue);
+        return checkpoint == null ? 0 : checkpoint.throughMicros();
     }
 
     @Override

@@ -113,6 +113,11 @@ public final class Leader {
             return true;
         }
 
+        /** For how long this router has heard every other without a break; 0 if it does not hear them all now. */
+        default long allRoutersInTouchForNs() {
+            return 0;
+        }
+
         /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
         void whenCommitted(Runnable task);
 
@@ -138,7 +143,8 @@ public final class Leader {
         this.tactics = tactics;
         this.listener = listener;
         proposals = new Proposals(committed, time, listener::entryWanted);
-        cancels = new CancelLog(committed, proposals, time, send -> {
+        CancelsByHand byHand = new CancelsByHand(proposals, this::gateway, time, listener::allRoutersInTouchForNs);
+        cancels = new CancelLog(committed, proposals, time, byHand, send -> {
             listener.hurry();
             listener.whenCommitted(send);
         });
@@ -274,9 +280,9 @@ public final class Leader {
         corrections.settleByHand(settle, outcome);
     }
 
-    /** The child's venue says that it was cancelled because the desk asked. */
+    /** The child's venue lists it as cancelled because the desk asked. */
     public void cancelledOnRequest(Order order, Child child) {
-        cancels.cancelledOnRequest(order, child);
+        cancels.cancelledOnRequest(order, child, false);
     }
 
     /** The child's venue says that this is its whole size. */

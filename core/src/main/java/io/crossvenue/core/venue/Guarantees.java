@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
  * @param reduces it carries out {@link VenueConnection#reduce}
  * @param expiresImmediate an immediate child has an expiry too, and trades nothing if it arrives after that
+ * @param listsTotals a list gives a child that has ended with its whole filled size, so the rest is free with no query
  */
 public record Guarantees(
         Set<Finality> finalities,
@@ -28,10 +29,11 @@ public record Guarantees(
         boolean reportsBusts,
         long expiryStepMicros,
         boolean reduces,
-        boolean expiresImmediate) {
+        boolean expiresImmediate,
+        boolean listsTotals) {
 
     public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
-    /** All but what an adapter has to claim by {@link #withExpiry}, {@link #withImmediateExpiry} and {@link #withReduce}. */
+    /** All but what an adapter has to claim by one of the methods that begin with {@code with}. */
     public static final Guarantees ALL =
             new Guarantees(Set.of(Finality.values()), Set.of(SelfTrade.values()), true, true);
 
@@ -41,6 +43,18 @@ public record Guarantees(
         if (expiryStepMicros < 0 || expiryStepMicros > EXPIRY_STEP_MAX_MICROS) {
             throw new IllegalArgumentException("expiryStepMicros must be from 0 to " + EXPIRY_STEP_MAX_MICROS);
         }
+    }
+
+    /** For a venue whose lists settle no child. */
+    public Guarantees(
+            Set<Finality> finalities,
+            Set<SelfTrade> selfTrades,
+            boolean listsOrders,
+            boolean reportsBusts,
+            long expiryStepMicros,
+            boolean reduces,
+            boolean expiresImmediate) {
+        this(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, expiresImmediate, false);
     }
 
     /** For a venue that takes no expiry on an immediate order. */
@@ -60,17 +74,23 @@ public record Guarantees(
     }
 
     public Guarantees withExpiry(long stepMicros) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate);
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate, listsTotals);
     }
 
     /** It counts only together with {@link #withExpiry}. */
     public Guarantees withImmediateExpiry(boolean kept) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept);
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept, listsTotals);
     }
 
     public Guarantees withReduce(boolean keepsPlace) {
         return new Guarantees(
-                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace, expiresImmediate);
+                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace, expiresImmediate, listsTotals);
+    }
+
+    /** It counts only for a venue that lists its orders. */
+    public Guarantees withListedTotals(boolean whole) {
+        return new Guarantees(
+                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, expiresImmediate, whole && listsOrders);
     }
 
     public boolean keeps(Finality finality) {

@@ -85,6 +85,7 @@ class CancelLogTest {
     @Test
     void aCancelThatTheLogLacksEndsTheOrderAndStopsTradingUntilTheDeskIsSwitchedOn() {
         long order = shard.restOnA();
+        shard.newLeader();
         confirmCancel();
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
@@ -109,6 +110,7 @@ class CancelLogTest {
             last = shard.restOnA();
             shard.waitMillis(2);
         }
+        shard.newLeader();
         confirmCancel();
         assertThat(shard.ledger.history().loss()).isNotEmpty();
         shard.change(new DeskChange.SetKill(Kill.DESK, true));
@@ -139,6 +141,7 @@ class CancelLogTest {
     @ValueSource(booleans = {true, false})
     void aPullExplainsCancelsAndNothingElse(boolean forgottenChild) {
         shard.restOnA();
+        shard.newLeader();
         confirmCancel();
         if (forgottenChild) {
             shard.leader.propose(new HistoryCommand.HistoryLost(0, 9, "A has a child"));
@@ -254,6 +257,7 @@ class CancelLogTest {
         shard.leader.propose(new HistoryCommand.BeginChecks(1));
         listed("A");
         listed("A");
+        shard.newLeader();
         confirmCancel();
 
         assertThat(shard.ledger.history().loss()).isNotEmpty();

@@ -36,6 +36,7 @@ final class ScriptedVenue {
     final List<String> queried = new ArrayList<>();
     final List<String> listedCancels = new ArrayList<>();
     final List<String> pageRequests = new ArrayList<>();
+    final List<Long> listedSince = new ArrayList<>();
     final List<Map.Entry<String, Long>> polls = new ArrayList<>();
     private final TestShard shard;
     private int answered;
@@ -91,6 +92,7 @@ final class ScriptedVenue {
                             @Override
                             public void list(String requestId, long sinceMicros, long cursor) {
                                 pageRequests.add(requestId + " " + cursor);
+listedSince.add(sinceMicros);
                             }
 
                             @Override

@@ -68,6 +68,7 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     boolean shortOfMemory;
 
     boolean deskCaughtUp = true;
+    long allRoutersInTouchForNs;
 
     /** The leader asks for one whenever it has an order to decide for. */
     int entriesWanted;
@@ -228,6 +229,11 @@ final class TestShard implements Leader.Listener, Ledger.Listener {
     @Override
     public boolean deskCaughtUp() {
         return deskCaughtUp;
+    }
+
+    @Override
+    public long allRoutersInTouchForNs() {
+        return allRoutersInTouchForNs;
     }
 
     @Override

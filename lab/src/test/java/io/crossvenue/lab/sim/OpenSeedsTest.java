@@ -17,7 +17,6 @@ class OpenSeedsTest {
     private Path folder;
 
     @Test
-    @ExpectedToFail(value = "Their list waits behind other queries", withExceptions = MultipleFailuresError.class)
     void correctionsAreBookedInTimeBesideManySettlements() throws InterruptedException {
         assertPasses(11_009_365);
     }

@@ -27,6 +27,7 @@ public final class ClusterClock {
     private final List<MajorityClock> shards;
     private final MajorityClock cluster;
     private final WrongClocks wrong = new WrongClocks();
+    private final RouterContact contact;
     private Placement placement;
     /** The agreed time as other routers have given it, for a process that starts while the clocks disagree. */
     private long toldOffsetMicros = MajorityClock.UNKNOWN;
@@ -41,6 +42,7 @@ public final class ClusterClock {
         this.loop = loop;
         this.membership = membership;
         placement = membership.firstPlacement();
+        contact = new RouterContact(loop::nowNs);
         shards = IntStream.range(0, membership.shards())
                 .mapToObj(shard -> new MajorityClock(loop))
                 .toList();
@@ -71,6 +73,11 @@ public final class ClusterClock {
         return wrong;
     }
 
+    /** Their answers also show which routers are in touch. */
+    public RouterContact contact() {
+        return contact;
+    }
+
     private List<Integer> heardIn(Placement now) {
         return Placement.without(now.inUse(), membership.self());
     }
@@ -78,6 +85,7 @@ public final class ClusterClock {
     private void tick() {
         List.copyOf(sources).forEach(this::ask);
         update();
+        contact.check(heardIn(placement));
         wrong.check(bestOffsets(), cluster.offsetMicros());
         loop.schedule(READ_EVERY_NS, this::tick);
     }
@@ -138,6 +146,7 @@ public final class ClusterClock {
             if (reading.agreedMicros() != 0) {
                 toldOffsetMicros = Math.max(toldOffsetMicros, offsetOf(reading.agreedMicros()));
             }
+            contact.answered(link.router(), reading.askedNs());
             boolean first = !others.containsKey(link.router());
             others.computeIfAbsent(link.router(), router -> new PeerClock())
                     .heard(reading.wallMicros(), reading.askedNs(), loop.nowNs());
@@ -150,6 +159,7 @@ public final class ClusterClock {
         protected void unlinked(Link link) {
             sources.remove(link);
             others.remove(link.router());
+            contact.lost(link.router());
         }
     }
 

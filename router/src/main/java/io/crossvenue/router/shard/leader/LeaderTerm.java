@@ -154,6 +154,11 @@ public final class LeaderTerm implements Leader.Listener, Time {
     }
 
     @Override
+    public long allRoutersInTouchForNs() {
+        return context.clock().contact().unbrokenForNs();
+    }
+
+    @Override
     public boolean mayGrow(Order order) {
         return OrderBudget.of(context).mayGrow(leader.ahead().orders(), order);
     }

@@ -1,0 +1,86 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.history.History;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.Function;
+
+/**
+ * Ends an order whose child somebody has cancelled at its venue, such as on the venue's web site. The venue reports that just
+ * as it does a cancel that a restored log has forgotten, or a pull's. Both of those must stop the whole desk, so a cancel
+ * counts as made by hand only once both are ruled out.
+ */
+final class CancelsByHand {
+    /** One click can cancel thousands, and their alerts must not push all others out of the list. */
+    private static final long ALERT_EVERY_NS = 10_000 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Function<String, Gateway> gateways;
+    private final Time time;
+    private final LongSupplier allRoutersInTouchForNs;
+    /** By venue, the cancels since its last alert. A venue is absent unless that alert is recent. */
+    private final Map<String, Integer> untold = new HashMap<>();
+
+    CancelsByHand(
+            Proposals proposals, Function<String, Gateway> gateways, Time time, LongSupplier allRoutersInTouchForNs) {
+        this.proposals = proposals;
+        this.gateways = gateways;
+        this.time = time;
+        this.allRoutersInTouchForNs = allRoutersInTouchForNs;
+    }
+
+    boolean explains(Order order, Child child, boolean pushed) {
+        History history = proposals.ledger().history();
+        Gateway gateway = gateways.apply(child.venue());
+        return !history.awaits(order, child.venue())
+                && !history.cancelMayBeUnlogged(order, child.venue())
+                && (gateway.endedUnderOurLogon(child.id(), pushed) || routersWereInTouch(child, gateway));
+    }
+
+    /**
+     * The cancel came after the child was made, and after the last list, which would have shown it. If all routers have been
+     * in touch since either, none was restored meanwhile, and one that pulled turns on the kill switch itself.
+     */
+    private boolean routersWereInTouch(Child child, Gateway gateway) {
+        long ageNs = Math.abs(time.wallMicros() - child.createdAtMicros()) * 1_000;
+        return allRoutersInTouchForNs.getAsLong() > Math.min(ageNs, gateway.sinceListedNs());
+    }
+
+    /** Whoever did it wanted the order gone, so its size is not routed again. */
+    void stop(Order order, Child child) {
+        String venue = child.venue();
+        proposals.propose(new OrderEdit.StopOrder(order.number(), Stop.OPERATOR, venue));
+        if (untold.computeIfPresent(venue, (name, count) -> count + 1) == null) {
+            alert(
+                    venue,
+                    "%s: was cancelled at %s by somebody other than the router, so its order (%s, %s) is cancelled too"
+                            .formatted(
+                                    child.id(),
+                                    venue,
+                                    order.key().trader(),
+                                    order.key().contract()));
+        }
+    }
+
+    private void alert(String venue, String text) {
+        proposals.propose(new ShardCommand.Alert(venue, text));
+        untold.put(venue, 0);
+        time.after(ALERT_EVERY_NS, () -> {
+            Integer more = untold.remove(venue);
+            if (more != null && more > 0) {
+                alert(
+                        venue,
+                        "%s: somebody other than the router has cancelled %d more there, so their orders are cancelled too"
+                                .formatted(venue, more));
+            }
+        });
+    }
+}

@@ -1,0 +1,21 @@
+# Telling a cancel by hand from a pull and from lost history
+
+**The problem.** A venue says only that "the desk" cancelled a child. In 0.4.0 any such cancel that the log lacked stopped the desk, because a restored log and an
+`admin pull` both look like that. So did one click on the venue's own site. A model-run tester showed it on real processes: another trader's order, on another venue, was cancelled.
+
+A wrong "by hand" is the worse mistake, since the desk then trades on after a restore or a pull. So the rule had to be a proof, and stopping stays the default.
+
+| Option | Outcome |
+|---|---|
+| Never stop for a cancel, and end only its order | Not built. A restore that forgot only cancels, and a pull whose router dies, would go unnoticed. |
+| Stop only after several such cancels | Not built. "Cancel all" on the venue's site is several, and a pull of one child is not. |
+| By hand if the child was live on this connection | My first idea. It assumes that a pull's logon closes ours, which only an `ordered` venue promises. Elsewhere a pull from beyond a partition would have passed for clicks. |
+| The same, if the venue is `ordered` or pushed the report to us | Kept. A venue reports to the newest logon. It works while a router is down, and says nothing about a cancel made while the venue was out of reach. |
+| Also if this leader had seen the child live, and every router is in touch now | Built, and it failed its own test. A venue that is cut off for three seconds moves the lead, and the new leader has seen nothing. An outage is just when people use the venue's site. |
+| Also if every router has been in touch, without a break, since the child was sent or last listed | Kept. No process restarted, so nothing was restored, and a router that pulled can reach a leader with its own kill. It holds across handovers. |
+
+**What still stops the desk.** A cancel by hand while a router is down, or has just come back, if the leader's connection cannot vouch for it either.
+That router may have pulled. A child that is made smaller by hand is still taken for a contradiction, or for lost history if its order is older than the last start with no witness.
+
+**Tests.** `CancelsByHandTest`, and `CancelByHandTest` on whole routers, which also pulls from beyond a partition. Four tests in `CancelLogTest` staged a forgotten cancel under the
+very leader that had sent the child. That is now the case of a cancel by hand, so they first change the leader, as any restore does.

@@ -1,0 +1,56 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.venue.config.VenueEvent;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Somebody cancels a child on the venue's own site, and the desk trades on. A pull beside a working leader still stops it. */
+class CancelByHandTest {
+    @ParameterizedTest
+    @CsvSource({"ORDERED, nothing", "ORDERED, failover", "DEADLINE, failover", "ORDERED, cut", "DEADLINE, cut"})
+    void theOrderEndsAndTheDeskTradesOn(Finality finality, String trouble) {
+        Routers routers = Routers.trading(1, finality);
+        routers.runFor(1_000);
+        routers.rest("resting");
+        if (trouble.equals("failover")) {
+            routers.leader().host.kill();
+        } else if (trouble.equals("cut")) {
+            routers.play(new VenueEvent.Cut(4.0));
+        }
+        routers.runFor(3_000);
+
+        routers.play(new VenueEvent.CancelByHand(null));
+        routers.await(() -> routers.order("resting").isFinal());
+
+        assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.childrenAtVenue()).isEqualTo(1);
+        ShardHealth health = routers.ask(front -> front.health(0));
+        assertThat(health.lostHistory()).isEmpty();
+        assertThat(health.alerts()).anyMatch(alert -> alert.text().contains("somebody other than the router"));
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"DEADLINE", "NONE"})
+    void aPullFromBeyondAPartitionStopsTheDeskThoughTheLeaderKeepsItsConnection(Finality finality) {
+        Routers routers = Routers.trading(1, finality);
+        routers.rest("resting");
+        Routers.Node cutOff = routers.follower();
+        Routers.Node leader = routers.leader();
+        routers.partition(cutOff);
+        routers.runFor(1_000);
+
+        routers.result(cutOff.router.pull("ops"));
+        routers.await(() -> routers.liveAtVenue() == 0);
+        routers.runFor(15_000);
+
+        assertThat(routers.result(leader.send(front -> front.health(0))).lostHistory())
+                .contains("admin pull");
+    }
+}
