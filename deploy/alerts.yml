@@ -75,6 +75,21 @@ groups:
         annotations:
           summary: "{{ $labels.venue }} has no order session or no live feed, so orders go to the others."
 
+      - alert: VenueSilent
+        expr: max by (venue) (crossvenue_venue_silent) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.venue }} answers no order, cancel or query, and its children may still trade. Call it."
+
+      - alert: VenueRejecting
+        expr: >-
+          sum by (venue) (increase(crossvenue_venue_children_rejected_total[2m])) > 10
+          and sum by (venue) (increase(crossvenue_venue_children_rejected_total[2m]))
+          / sum by (venue) (increase(crossvenue_venue_children_sent_total[2m])) > 0.25
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.venue }} rejects over a quarter of its children, so orders may pay more elsewhere. 'crossvenue explain' on such an order gives its reason."
+
       - alert: VenueSessionUnsteady
         expr: increase(crossvenue_events_total{event="RouterEvent.VENUE_SESSION_UNSTEADY"}[2m]) > 0
         labels: {severity: page}

@@ -19,9 +19,12 @@ A file describes the code as it was when it was written. [The manual](../README.
 ## Children and venues
 
 - [The adapter kit, and text from stock FIX engines](adapter-kit.md)
+- [Telling a cancel by hand from a pull and from lost history](cancels-by-hand.md)
 - [Corrections, and what an operator's word may rest on](corrections.md)
+- [Children's deadlines by one backoff rule](deadlines-by-backoff.md)
 - [Children that arrive after their order's expiry](late-children.md)
 - [The name under which a cluster logs on](logon-name.md)
+- [Mass cancels and disconnects under real message limits](mass-cancels-under-tight-limits.md)
 - [One feed connection for a router](shared-feeds.md)
 - [Unknown children: ask early, never guess](unknown-children.md)
 - [A venue that is away when the cluster starts](venue-away-at-start.md)

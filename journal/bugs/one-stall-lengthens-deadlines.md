@@ -23,3 +23,5 @@ For that reason the median cannot bound the allowance either. Commits that stall
 
 **Test.** `LateChildrenTest.aLostChildIsSoonSettledThoughTheLogOnceStalled`, `...ThoughTheVenueOnceStalled` and `twoStallsOfTheLogAreForgottenAfterAFewQuickCommits`. `...ThoughTheVenueStalledTwice` is expected to fail.
 All three seeds pass with the fix, though it changes their course. It was not shown on real processes.
+
+**Later.** [One backoff rule](../deadlines-by-backoff.md) replaced `Stalls`, and forgets two stalls as well.

@@ -1,4 +1,4 @@
-# A log that turns slow is learned late (open)
+# A log that turns slow is learned late
 
 **Found by** a model-run tester of the last fixes, on real processes.
 
@@ -6,6 +6,6 @@
 
 **Cause.** A child's deadline allows twice the p99 of a commit, and `Quantiles` sorts its samples only at every 32nd.
 
-**No fix was tried.** It was found too late to check one. Sorting at once when a sample is far above the quantile should do, but it changes the timing of every venue too.
+**Fix.** [One backoff rule](../deadlines-by-backoff.md).
 
-**Test.** `CommitTimingTest` is expected to fail.
+**Test.** `LateChildrenTest.aLogThatHasTurnedSlowIsAllowedForAfterTwoCommits`.

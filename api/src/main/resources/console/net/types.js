@@ -90,6 +90,7 @@
  * @property {boolean} feedLive
  * @property {string} halt
  * @property {boolean} selfHalted
+ * @property {"" | "rejecting" | "silent"} trouble
  * @property {number} roundTripMs
  * @property {number} openChildren
  *

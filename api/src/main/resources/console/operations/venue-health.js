@@ -74,6 +74,8 @@ function routing({ views, killed, halt, deskKilled, killedEverywhere }) {
     return state("bad", killed || deskKilled ? `${kill}, and halted by the venue` : "Halted by the venue");
   }
   if (killed || deskKilled) return state(killedEverywhere ? "bad" : "warn", kill);
+  if (views.some((view) => view.trouble === "silent")) return state("bad", "Not answering");
+  if (views.some((view) => view.trouble === "rejecting")) return state("bad", "Rejecting every child");
   return views.some((view) => view.loggedOn && view.feedLive) ? state("good", "In use") : state("warn", "Left out");
 }
 

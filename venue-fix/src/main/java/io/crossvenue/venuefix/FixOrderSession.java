@@ -101,7 +101,7 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 .withExpiry(client.expiryStepMicros())
                 .withImmediateExpiry(client.expiresImmediate())
                 .withReduce(client.reduces())
-.withListedTotals(true);
+                .withListedTotals(true);
         router.loggedOn(venueMicros);
     }
 

@@ -4,6 +4,7 @@ import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
+import java.util.Locale;
 
 /** Replicas, shards and venues, as operators see them. */
 public final class HealthJson {
@@ -63,6 +64,9 @@ public final class HealthJson {
                 .flag("feedLive", venue.feedLive())
                 .text("halt", venue.whyStopped())
                 .flag("selfHalted", venue.halted())
+                .text(
+                        "trouble",
+                        venue.trouble() == null ? "" : venue.trouble().name().toLowerCase(Locale.ROOT))
                 .millis("roundTripMs", venue.roundTripMicros())
                 .number("openChildren", venue.openChildren());
     }

@@ -2,9 +2,11 @@ package io.crossvenue.api.metrics;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.gateway.VenueAlarms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.MultiGauge;
 import io.micrometer.core.instrument.Tags;
@@ -13,12 +15,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /** Gauges of replicas and venues. Only a shard's leader reports its venues and orders, so sums count nothing twice. */
 final class ClusterGauges {
     private final MeterRegistry registry;
+    private final Map<Tags, ShardHealth.Venue> lastSeen = new HashMap<>();
     private final Map<String, MultiGauge> gauges = new HashMap<>();
 
     ClusterGauges(MeterRegistry registry) {
@@ -89,6 +93,30 @@ final class ClusterGauges {
                 venues,
                 venue -> venue.roundTripMicros() / 1e6);
         set("venue.children.open", "Children that have not ended", venues, ShardHealth.Venue::openChildren);
+        set(
+                "venue.silent",
+                "1 if the venue has answered nothing for 5 s",
+                venues,
+                venue -> bit(venue.trouble() == VenueAlarms.Trouble.SILENT));
+        venues.forEach(this::count);
+    }
+
+    /** A counter keeps its last value while another router leads, and starts again from 0 with this router's next term. */
+    private void count(Tags tags, ShardHealth.Venue venue) {
+        if (lastSeen.put(tags, venue) == null) {
+            counter("sent", "Children sent to the venue", tags, ShardHealth.Venue::childrenSent);
+            counter("rejected", "Children that the venue rejected", tags, ShardHealth.Venue::childrenRejected);
+        }
+    }
+
+    private void counter(String name, String description, Tags tags, ToDoubleFunction<ShardHealth.Venue> value) {
+        FunctionCounter.builder(
+                        "crossvenue.venue.children." + name,
+                        lastSeen,
+                        all -> value.applyAsDouble(Objects.requireNonNull(all.get(tags))))
+                .description(description)
+                .tags(tags)
+                .register(registry);
     }
 
     /** Rows that are no longer given disappear. */

@@ -37,7 +37,7 @@ final class ClusterCommands {
                             .section(
                                     "Venues",
                                     ofEachShard(health, "venues"),
-                                    "shard venue=name loggedOn feedLive roundTripMs? openChildren halt")
+                                    "shard venue=name loggedOn feedLive roundTripMs? openChildren trouble halt")
                             .section(
                                     "Unknown children",
                                     ofEachShard(health, "oldestUnknown"),

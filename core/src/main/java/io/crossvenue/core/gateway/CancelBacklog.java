@@ -18,8 +18,8 @@ final class CancelBacklog {
     private final Map<ChildWatch, Waiting> all = new HashMap<>();
     private final NavigableSet<Waiting> byDistance = new TreeSet<>(NEAREST_FIRST);
     /** Those whose venues will not end them when their orders expire. */
-    private final NavigableSet<Waiting> byExpiry = new TreeSet<>(
-            Comparator.<Waiting>comparingLong(each -> each.watch.orderExpiresMicros)
+    private final NavigableSet<Waiting> byExpiry =
+            new TreeSet<>(Comparator.<Waiting>comparingLong(each -> each.watch.orderExpiresMicros)
                     .thenComparing(NEAREST_FIRST));
 
     private long arrivals;

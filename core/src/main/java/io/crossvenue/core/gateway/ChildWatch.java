@@ -93,8 +93,9 @@ final class ChildWatch extends Inquiry {
         super(order.terms(), child);
         this.order = order.number();
         orderExpiresMicros = order.terms().expireAtMicros();
-        outlivesItsOrder =
-                orderExpiresMicros != 0 && child.intent().resting() && !child.intent().expiresInTime();
+        outlivesItsOrder = orderExpiresMicros != 0
+                && child.intent().resting()
+                && !child.intent().expiresInTime();
         parentAgeNs =
                 order.terms().immediate() ? Math.abs(child.createdAtMicros() - order.createdAtMicros()) * 1_000 : -1;
         proposedNs = nowNs;

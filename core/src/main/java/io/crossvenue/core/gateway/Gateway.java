@@ -1,10 +1,10 @@
 package io.crossvenue.core.gateway;
 
-import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.Stray;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
@@ -75,7 +75,8 @@ public final class Gateway {
         /** The venue has said something that cannot be true, and must get no more children. */
         void untrustworthy(String venue, String childId, String how);
 
-        void committed(long tookNs);
+        /** Operators should know this. The text follows the venue's name. */
+        void alert(String venue, String text);
 
         void count(RoutingEvent event);
 
@@ -136,6 +137,10 @@ public final class Gateway {
 
     public VenueTiming timing() {
         return timing;
+    }
+
+    public VenueAlarms alarms() {
+        return poller.health.alarms;
     }
 
     public ChildReductions reductions() {
@@ -347,8 +352,7 @@ public final class Gateway {
             return;
         }
         watch.boundTo = null;
-        long now = time.nowNs();
-        listener.committed(now - watch.proposedNs);
+        timing.commit.observe(watch.proposedNs, time.nowNs());
         if (!bound.equals(poller.session())
                 || watch.cancelWanted
                 || watch.leftUnder != venue.finality()

@@ -1,12 +1,12 @@
 package io.crossvenue.core.gateway;
 
-import io.crossvenue.core.history.History;
-import java.util.function.LongSupplier;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -222,7 +222,9 @@ public final class MassStatus {
 
         @Override
         public boolean enough() {
-            return poller.resting.allConfirmed() && !poller.scheduler.cancelsWait() && !poller.scheduler.moreWaitToAskThan(1, children::couldSettle);
+            return poller.resting.allConfirmed()
+                    && !poller.scheduler.cancelsWait()
+                    && !poller.scheduler.moreWaitToAskThan(1, children::couldSettle);
         }
 
         @Override

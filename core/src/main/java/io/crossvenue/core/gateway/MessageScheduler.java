@@ -1,8 +1,5 @@
 package io.crossvenue.core.gateway;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
-import java.util.function.IntSupplier;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import java.util.Collection;
@@ -13,6 +10,9 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then the pages of lists, urgent
@@ -107,7 +107,7 @@ final class MessageScheduler {
             VenueHealth health,
             Consumer<ChildWatch> sendCancel,
             QuerySender sendQuery,
- Runnable queriesBackedUp) {
+            Runnable queriesBackedUp) {
         this.queriesBackedUp = queriesBackedUp;
         this.time = time;
         this.health = health;
@@ -185,8 +185,8 @@ final class MessageScheduler {
     }
 
     boolean cancelsWait() {
- return !cancels.isEmpty();
- }
+        return !cancels.isEmpty();
+    }
 
     int strayCancelsWaiting() {
         return strayCancels.size();

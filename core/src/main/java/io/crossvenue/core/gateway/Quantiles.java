@@ -3,8 +3,8 @@ package io.crossvenue.core.gateway;
 import java.util.Arrays;
 
 /** The spread of the last few hundred samples of a delay. */
-public final class Quantiles {
-    static final int SAMPLES = 256;
+final class Quantiles {
+    private static final int SAMPLES = 256;
     private static final int SORT_EVERY = 32;
     private static final int ENOUGH = 4;
 
@@ -13,11 +13,11 @@ public final class Quantiles {
     private long count;
 
     /** Until there are a few samples, every quantile is the guess. */
-    public Quantiles(long guess) {
+    Quantiles(long guess) {
         sorted = new long[] {guess};
     }
 
-    public void add(long sample) {
+    void add(long sample) {
         ring[(int) (count++ % SAMPLES)] = sample;
         if (measured() && (count < SORT_EVERY || count % SORT_EVERY == 0)) {
             sorted = Arrays.copyOf(ring, (int) Math.min(count, SAMPLES));
@@ -26,11 +26,11 @@ public final class Quantiles {
     }
 
     /** False while every quantile is still the guess. */
-    public boolean measured() {
+    boolean measured() {
         return count >= ENOUGH;
     }
 
-    public long at(double share) {
+    long at(double share) {
         return sorted[Math.min(sorted.length - 1, (int) (share * sorted.length))];
     }
 }

@@ -48,6 +48,6 @@ public interface QueryTiming {
 
     /** How long a child may take to reach a {@code deadline} venue once it has been committed. */
     default long entryWindowNs(VenueTiming venue) {
-        return venue.lastingRoundTripNs() * 5 / 4 + 3 * Time.MILLIS;
+        return venue.childsTrip.ns() + 3 * Time.MILLIS;
     }
 }

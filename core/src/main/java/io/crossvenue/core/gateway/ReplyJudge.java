@@ -86,7 +86,11 @@ final class ReplyJudge {
             trouble(report.trouble(), false, report.atMicros());
             if (watch != null && !watch.acknowledged && watch.writtenNs != ChildWatch.NEVER) {
                 probe.timed(watch.venueOrder, watch.writtenNs);
+                poller.timing.childsTrip.observe(watch.writtenNs, time.nowNs());
             }
+        }
+        if (watch != null && !watch.acknowledged && report.state() != ChildState.PENDING) {
+            poller.health.alarms.firstWord(report);
         }
         if (watch != null && expiry.canWait(watch, report)) {
             poller.expired(watch, report);
@@ -134,6 +138,10 @@ final class ReplyJudge {
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
         boolean ours = watch.covers(answer.queryId());
+        if (!watch.acknowledged && watch.askedFirst(answer.queryId())) {
+            // A venue may drop a late child without a word, and then only this answer shows how slow it is.
+            poller.timing.childsTrip.observe(watch.firstQueryNs, time.nowNs());
+        }
         if (ours && !watch.acknowledged && poller.finality.cannotArrive(watch, answer.asOfMicros())) {
             listener.count(RoutingEvent.NOT_FOUND_FINAL);
             poller.finality.gaveUp(answer.childId());
@@ -169,7 +177,7 @@ final class ReplyJudge {
         if (watch != null && queryId == watch.lastQueryId) {
             probe.timed(watch.venueOrder, watch.lastQueryNs);
         } else if (watch != null && watch.askedFirst(queryId)) {
-            poller.timing.noticeSlowness(watch.firstQueryNs, time.nowNs());
+            poller.timing.replied(watch.firstQueryNs, time.nowNs());
         }
     }
 

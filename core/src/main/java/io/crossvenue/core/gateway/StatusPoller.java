@@ -6,8 +6,6 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.venue.Guarantees;
-import io.crossvenue.core.venue.ListedChild;
-import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.HashMap;
@@ -74,7 +72,7 @@ final class StatusPoller {
         this.pace = pace;
         this.listener = listener;
         finality = new VenueFinality(venue.finality(), this::guarantees, () -> listener.alwaysOrdered(venue.name()));
-        health = new VenueHealth(time, timing);
+        health = new VenueHealth(time, timing, new VenueAlarms(time, text -> listener.alert(venue.name(), text)));
         cancels = new ChildCancels(time, this, listener);
         sideInquiries = new SideInquiries(time, this);
         scheduler = new MessageScheduler(time, venue, shards, health, cancels::send, this::sendQuery, queriesBackedUp);
@@ -283,6 +281,7 @@ final class StatusPoller {
     }
 
     private void askNow(ChildWatch watch) {
+        health.alarms.overdue();
         watch.asleep = false;
         if (session != null) {
             scheduler.ask(watch);

@@ -55,15 +55,15 @@ public final class VenueExpiry {
     }
 
     /**
-     * For a child proposed now, whose commit may take {@code commitNs}. It is null if the child would have no time.
+     * For a child proposed now. It is null if the child would have no time.
      *
      * @param sendForNs how much longer an immediate order may send. If its trader set that time, it bounds the trading too.
      */
-    public @Nullable ChildEnd endOf(Order order, boolean rests, long sendForNs, long commitNs) {
+    public @Nullable ChildEnd endOf(Order order, boolean rests, long sendForNs) {
         long venueNow = timing.venueMicros(time.nowNs());
         long end = end(order.terms(), sendForNs);
         long lastEntry = poller.finality.today == Finality.DEADLINE
-                ? Math.min(end, venueNow + (commitNs + queryTiming.entryWindowNs(timing)) / 1_000)
+                ? Math.min(end, venueNow + (timing.commit.ns() + queryTiming.entryWindowNs(timing)) / 1_000)
                 : 0;
         long expiry = expiry(end, rests);
         return sendForNs <= 0 || passed(lastEntry) || passed(expiry)

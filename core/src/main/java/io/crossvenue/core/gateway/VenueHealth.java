@@ -20,6 +20,8 @@ final class VenueHealth {
     private static final int SILENCE_MESSAGES = 20;
     private static final long OUT_OF_REACH_NS = 5_000 * Time.MILLIS;
 
+    final VenueAlarms alarms;
+
     private final Time time;
     private final VenueTiming timing;
     private boolean connected;
@@ -35,7 +37,8 @@ final class VenueHealth {
     private long answeredId;
     private AnswerWindow answers;
 
-    VenueHealth(Time time, VenueTiming timing) {
+    VenueHealth(Time time, VenueTiming timing, VenueAlarms alarms) {
+        this.alarms = alarms;
         this.time = time;
         this.timing = timing;
         answers = new AnswerWindow(time);
@@ -90,6 +93,7 @@ final class VenueHealth {
     }
 
     void sent() {
+        alarms.sent();
         if (unanswered++ == 0) {
             unansweredSinceNs = time.nowNs();
         }
@@ -120,6 +124,7 @@ final class VenueHealth {
     }
 
     void heard() {
+        alarms.heard();
         unanswered = 0;
         endedUnanswered = false;
     }

@@ -11,20 +11,22 @@ public final class VenueTiming {
     /** Only an answer corrects the lag, so no lag may put the next query off for long. */
     private static final long STATUS_LAG_MAX_MICROS = 5_000_000;
 
-    /** So many slow trips, one after the other, show that the venue has changed. One stall delays only one of them. */
-    public static final int SLOW_TRIPS = 3;
+    /** Commits vary more than a few samples show. */
+    private static final long COMMIT_LEAST_NS = 10 * Time.MILLIS;
+
+    private static final long TRIP_LEAST_NS = 3 * Time.MILLIS;
 
     /** Queries may stay slow after orders have become quick, so old trips must not keep every child from a venue. */
     private static final long TRIPS_BIND_NS = 60_000 * Time.MILLIS;
 
     private Quantiles roundTrips = new Quantiles(ROUND_TRIP_GUESS_NS);
-    /** It forgets late, since queries may be quick on a venue whose orders are all slow. */
-    private final Stalls stalls = new Stalls(Quantiles.SAMPLES);
+    final Allowance commit = new Allowance(COMMIT_LEAST_NS, COMMIT_LEAST_NS);
+    /** Only children's trips set it, since queries may be quick on a venue whose orders are all slow. */
+    final Allowance childsTrip = new Allowance(ROUND_TRIP_GUESS_NS * 5 / 4, TRIP_LEAST_NS);
+
+    private final Allowance anyTrip = new Allowance(ROUND_TRIP_GUESS_NS * 5 / 4, TRIP_LEAST_NS);
 
     final RecentTrips recent = new RecentTrips();
-    private int slowTrips;
-    private long leastSlowNs;
-    private long slowTripEndedNs;
     private long lastTripNs;
     private long bestTripNs = Long.MAX_VALUE;
     private long bestPageNs = Long.MAX_VALUE;
@@ -52,11 +54,6 @@ public final class VenueTiming {
     /** A page may be slow for its size, so it is not counted among the trips. It is often a new leader's only reply. */
     void paged(long tookNs) {
         bestPageNs = Math.min(bestPageNs, tookNs);
-    }
-
-    /** The 90th percentile, unless one stall has set it. */
-    long lastingRoundTripNs() {
-        return stalls.discounted(roundTrips.at(0.9));
     }
 
     /** A round trip that few beat, so that one stall does not make the venue seem far. It is 0 if none is known. */
@@ -105,7 +102,7 @@ public final class VenueTiming {
         lastTripNs = nowNs - sentNs;
         lastTripEndedNs = nowNs;
         bestTripNs = Math.min(bestTripNs, lastTripNs);
-        noticeSlowness(sentNs, nowNs);
+        replied(sentNs, nowNs);
         roundTrip(nowNs - sentNs);
     }
 
@@ -113,19 +110,10 @@ public final class VenueTiming {
         roundTrips.add(ns);
     }
 
-    /** Old trips are dropped, since a {@code deadline} venue would refuse every child long before new ones outweighed them. */
-    void noticeSlowness(long sentNs, long nowNs) {
-        long ns = nowNs - sentNs;
-        stalls.add(ns, nowNs);
-        if (ns <= roundTrips.at(0.9) * 5 / 4) {
-            slowTrips = 0;
-        } else if (slowTrips == 0 || sentNs - slowTripEndedNs >= 0) {
-            leastSlowNs = slowTrips == 0 ? ns : Math.min(leastSlowNs, ns);
-            slowTripEndedNs = nowNs;
-            if (++slowTrips == SLOW_TRIPS) {
-                slowTrips = 0;
-                roundTrips = new Quantiles(leastSlowNs);
-            }
+    /** If the venue has turned slower for good, its old trips are dropped, since new ones could take minutes to outweigh them. */
+    void replied(long sentNs, long nowNs) {
+        if (anyTrip.observe(sentNs, nowNs)) {
+            roundTrips = new Quantiles(nowNs - sentNs);
         }
     }
 

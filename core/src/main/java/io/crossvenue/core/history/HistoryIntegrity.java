@@ -341,7 +341,7 @@ public final class HistoryIntegrity implements History {
                         + childId
                         + " at the desk's request, and the log has no such cancel. After an admin pull that is expected,"
                         + " and this clears once that router is back. Otherwise a backup was restored,"
- + " or somebody cancelled it at the venue while the leader could not see that. ",
+                        + " or somebody cancelled it at the venue while the leader could not see that. ",
                 atMicros);
         return true;
     }

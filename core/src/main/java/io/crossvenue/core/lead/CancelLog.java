@@ -30,8 +30,9 @@ final class CancelLog {
     /** By venue and order, the cancels that wait for that venue's list. There may be a whole book of them, for hours. */
     private final Map<String, Map<Long, List<Runnable>>> waiting = new LinkedHashMap<>();
 
-    CancelLog(Ledger committed, Proposals proposals, Time time, CancelsByHand byHand, Consumer<Runnable> whenCommitted) {
- this.byHand = byHand;
+    CancelLog(
+            Ledger committed, Proposals proposals, Time time, CancelsByHand byHand, Consumer<Runnable> whenCommitted) {
+        this.byHand = byHand;
         this.committed = committed;
         this.proposals = proposals;
         this.time = time;

@@ -10,8 +10,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.LongSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /**
  * Ends an order whose child somebody has cancelled at its venue, such as on the venue's web site. The venue reports that just

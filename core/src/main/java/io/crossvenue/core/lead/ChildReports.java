@@ -1,18 +1,19 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.correction.EarlyPrices;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -179,8 +180,8 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
-    public void committed(long tookNs) {
-        routing.committed(tookNs);
+    public void alert(String venue, String text) {
+        proposals.propose(new ShardCommand.Alert(venue, venue + " " + text));
     }
 
     @Override

@@ -86,8 +86,11 @@ public final class HealthCheck {
                 market.feed(name).live(),
                 whyStopped(committed, name, halted),
                 halted,
+                gateway.alarms().trouble(),
                 gateway.recentRoundTripNs() / 1_000,
-                gateway.watched());
+                gateway.watched(),
+                gateway.childrenSent(),
+                gateway.alarms().rejects());
     }
 
     /** A cause that an operator must lift comes first. */

@@ -2,9 +2,11 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.gateway.VenueAlarms;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.plan.ListingState;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a shard's leader knows that an operator should.
@@ -37,7 +39,10 @@ public record ShardHealth(
      *
      * @param whyStopped why routing there has stopped, for a kill switch, a quarantine or a halt; empty if it has not
      * @param halted whether the venue itself has halted trading, which only it can end
+     * @param trouble null unless it rejects every child or answers nothing
      * @param roundTripMicros the median of late
+     * @param childrenSent by this leader
+     * @param childrenRejected in this leader's term
      */
     public record Venue(
             String name,
@@ -45,8 +50,11 @@ public record ShardHealth(
             boolean feedLive,
             String whyStopped,
             boolean halted,
+            VenueAlarms.@Nullable Trouble trouble,
             long roundTripMicros,
-            int openChildren) {}
+            int openChildren,
+            long childrenSent,
+            long childrenRejected) {}
 
     /** A child whose size is held until its venue answers. */
     public record UnknownChild(

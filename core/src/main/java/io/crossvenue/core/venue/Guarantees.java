@@ -74,23 +74,39 @@ public record Guarantees(
     }
 
     public Guarantees withExpiry(long stepMicros) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate, listsTotals);
+        return new Guarantees(
+                finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate, listsTotals);
     }
 
     /** It counts only together with {@link #withExpiry}. */
     public Guarantees withImmediateExpiry(boolean kept) {
-        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept, listsTotals);
+        return new Guarantees(
+                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept, listsTotals);
     }
 
     public Guarantees withReduce(boolean keepsPlace) {
         return new Guarantees(
-                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, keepsPlace, expiresImmediate, listsTotals);
+                finalities,
+                selfTrades,
+                listsOrders,
+                reportsBusts,
+                expiryStepMicros,
+                keepsPlace,
+                expiresImmediate,
+                listsTotals);
     }
 
     /** It counts only for a venue that lists its orders. */
     public Guarantees withListedTotals(boolean whole) {
         return new Guarantees(
-                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, expiresImmediate, whole && listsOrders);
+                finalities,
+                selfTrades,
+                listsOrders,
+                reportsBusts,
+                expiryStepMicros,
+                reduces,
+                expiresImmediate,
+                whole && listsOrders);
     }
 
     public boolean keeps(Finality finality) {

@@ -51,7 +51,12 @@ class CancelsByHandTest {
         shard.waitMillis(30_000);
 
         assertThat(shard.ledger.orders().openCount()).isZero();
-        assertThat(shard.ledger.alerts()).hasSize(2).last().extracting(Note::text).asString().contains("29 more");
+        assertThat(shard.ledger.alerts())
+                .hasSize(2)
+                .last()
+                .extracting(Note::text)
+                .asString()
+                .contains("29 more");
     }
 
     /** A pull's logon closes an ordered venue's session. Elsewhere it takes over only the reports. */

@@ -211,7 +211,10 @@ class CorrectionsTest {
         assertThat(shard.ledger.alerts()).isEmpty();
         shard.a.reports(WORKING, 20, charged("e2", 20_000));
         shard.a.reports(WORKING, 30, charged("e3", 20_000));
-        shard.waitMillis(61_000);
+        for (int second = 0; second < 61; second++) {
+            shard.waitMillis(1_000);
+            shard.a.answersEveryQuery();
+        }
         shard.a.reports(WORKING, 40, charged("e4", 20_000));
 
         assertThat(shard.ledger.alerts())

@@ -5,7 +5,6 @@ import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.Side.BUY;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
@@ -18,8 +17,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A is a {@code deadline} venue that has been answering in 2 ms, and is far cheaper than B. */
 class LateChildrenTest {
@@ -85,9 +82,6 @@ class LateChildrenTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "two stalls of a venue look like orders that are slow while queries are quick",
-            withExceptions = MultipleFailuresError.class)
     void aLostChildIsSoonSettledThoughTheVenueStalledTwice() {
         for (int stall = 0; stall < 2; stall++) {
             buyMany();
@@ -97,9 +91,7 @@ class LateChildrenTest {
         buyMany();
         fillAll();
 
-        ChildState state = stateOfALostChildAfter(600);
-
-        assertSoftly(softly -> softly.assertThat(state).isEqualTo(ChildState.LOST));
+        assertThat(stateOfALostChildAfter(600)).isEqualTo(ChildState.LOST);
     }
 
     @Test
@@ -127,6 +119,25 @@ class LateChildrenTest {
         }
 
         assertThat(shard.order(order).children()).extracting(Child::state).containsExactly(ChildState.PENDING);
+    }
+
+    @Test
+    void aLogThatHasTurnedSlowIsAllowedForAfterTwoCommits() {
+        while (filled < 256) {
+            shard.buy(IOC);
+            fillAll();
+        }
+        for (int i = 0; i < 2; i++) {
+            shard.logStalled = true;
+            shard.cancel(shard.buy(IOC)); // So that no quick commit follows, as none would.
+            shard.waitMillis(350);
+            shard.logStalled = false;
+            shard.commit();
+        }
+
+        shard.buy(IOC);
+
+        assertThat(shard.a.child().lastEntryMicros()).isGreaterThan(shard.a.now() + 350_000);
     }
 
     @Test

@@ -237,7 +237,7 @@ class OneChildsTroubleTest {
         }
         shard.submit(TestOrders.terms(Side.BUY, 100, 4_000, TimeInForce.GTC));
 
-        for (int tries = 0; tries < 3; tries++) {
+        for (int tries = 0; tries < 2; tries++) {
             int sent = shard.a.orders.size();
             int asked = shard.a.queries.size();
             shard.waitMillis(800);

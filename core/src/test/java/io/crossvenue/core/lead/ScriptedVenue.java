@@ -92,7 +92,7 @@ final class ScriptedVenue {
                             @Override
                             public void list(String requestId, long sinceMicros, long cursor) {
                                 pageRequests.add(requestId + " " + cursor);
-listedSince.add(sinceMicros);
+                                listedSince.add(sinceMicros);
                             }
 
                             @Override

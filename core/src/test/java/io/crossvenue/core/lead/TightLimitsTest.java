@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
@@ -50,7 +51,7 @@ class TightLimitsTest {
     @ValueSource(booleans = {false, true})
     void anExpiringChildIsCancelledInTimeDuringAMassCancel(boolean cancelledByItsTraderToo) {
         long expiry = shard.time.wallMicros() + 2_000_000;
-        long expiring = rest(new Terms(Side.BUY, Outcome.YES, 10, 2_000, TimeInForce.GTD, expiry));
+        long expiring = rest(new Terms(Side.BUY, Outcome.YES, 10_00, 2_000, TimeInForce.GTD, expiry));
         book.forEach(shard::cancel);
         if (cancelledByItsTraderToo) {
             shard.cancel(expiring);
@@ -131,7 +132,11 @@ class TightLimitsTest {
             Order order = shard.order(book.get(child));
             shard.leader
                     .gateway("A")
-                    .askIfLive(order.terms(), order.children().get(0), () -> order.children().get(0), obstacle -> {});
+                    .askIfLive(
+                            order.terms(),
+                            order.children().get(0),
+                            () -> order.children().get(0),
+                            obstacle -> {});
         }
         shard.waitMillis(600);
         venue.polls.clear();
@@ -141,7 +146,10 @@ class TightLimitsTest {
 
         venue.queried.clear();
         shard.waitMillis(2_000);
-        assertThat(venue.queried).as("once the operators have had their answers").doesNotContainAnyElementsOf(IntStream.range(400, BOOK).mapToObj(this::id).toList());
+        assertThat(venue.queried)
+                .as("once the operators have had their answers")
+                .doesNotContainAnyElementsOf(
+                        IntStream.range(400, BOOK).mapToObj(this::id).toList());
     }
 
     private long rest(Terms terms) {
@@ -176,7 +184,7 @@ class TightLimitsTest {
     }
 
     private ListedChild ended(int child, long filled) {
-        return new ListedChild(id(child), "C.A", Side.BUY, false, false, filled);
+        return new ListedChild(id(child), "C.A", Side.BUY, false, false, Sizes.of(filled));
     }
 
     private ChildState firstChildOf(long order) {

@@ -33,7 +33,7 @@ class CancelByHandTest {
         ShardHealth health = routers.ask(front -> front.health(0));
         assertThat(health.lostHistory()).isEmpty();
         assertThat(health.alerts()).anyMatch(alert -> alert.text().contains("somebody other than the router"));
-        assertThat(routers.trade("after", 100).filled()).isEqualTo(100);
+        assertThat(routers.trade("after", 100).filled()).isEqualTo(100_00);
     }
 
     @ParameterizedTest

@@ -8,10 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
-/** Campaign seeds that show a known issue. A change of timing can make one pass by another course, which fixes nothing. */
+/** Campaign seeds that have shown a bug. A change of timing can make one pass by another course, so each needs a scripted test too. */
 class OpenSeedsTest {
     @TempDir
     private Path folder;
@@ -22,7 +20,6 @@ class OpenSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An order that waits holds its whole leg", withExceptions = MultipleFailuresError.class)
     void sizeInFrontOfAColleagueIsNotKeptFromLaterOrders() throws InterruptedException {
         assertPasses(11_008_460);
     }

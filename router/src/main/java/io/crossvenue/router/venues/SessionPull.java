@@ -194,7 +194,7 @@ public final class SessionPull implements MassStatus.Reader {
         public void untrustworthy(String venue, String childId, String how) {}
 
         @Override
-        public void committed(long tookNs) {}
+        public void alert(String venue, String text) {}
 
         @Override
         public void count(RoutingEvent event) {}

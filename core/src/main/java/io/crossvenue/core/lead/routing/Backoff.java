@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.VenueTiming;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -12,6 +11,7 @@ import java.util.Map;
  */
 final class Backoff {
     private static final int FAILURES_ON_A_VENUE = 3;
+    private static final int LATE_TRIES = 3;
     /** After this many failures in a row anywhere, one is enough to make a venue suspect. */
     private static final int FAILURES_IN_A_ROW = 6;
 
@@ -51,7 +51,7 @@ final class Backoff {
 
     /** The router chose the deadline, so this is no failure of the venue's until its delay could have been learned anew. */
     void missedDeadline(String venue, long nowNs) {
-        if (late.merge(venue, 1, Integer::sum) > VenueTiming.SLOW_TRIPS) {
+        if (late.merge(venue, 1, Integer::sum) > LATE_TRIES) {
             failed(venue, nowNs);
         }
     }

@@ -71,7 +71,6 @@ public final class Routing {
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private final BooleanSupplier deskCaughtUp;
-    private final CommitTiming commits = new CommitTiming();
 
     public Routing(
             Proposals proposals,
@@ -108,10 +107,6 @@ public final class Routing {
                 time,
                 events);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
-    }
-
-    public void committed(long tookNs) {
-        commits.committed(tookNs, time.nowNs());
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -408,7 +403,7 @@ public final class Routing {
         }
         Gateway gateway = liquidity.gateway(book);
         long sendForNs = work.sendForNs(order.terms(), time.nowNs());
-        VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs, commits.allowedNs());
+        VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs);
         if (end == null) {
             scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
             return null;

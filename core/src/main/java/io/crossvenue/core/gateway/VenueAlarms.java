@@ -1,0 +1,107 @@
+package io.crossvenue.core.gateway;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.venue.VenueReport;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells operators of a venue that rejects every child or answers nothing. Routing goes round such a venue by itself, so
+ * the only other sign would be that orders pay more.
+ */
+public final class VenueAlarms {
+    private static final int REJECTS_IN_A_ROW = 10;
+    /** These are the market's doing, and not the venue's. A halt is shown as such. */
+    private static final Set<String> HARMLESS_REJECTS = Set.of("would-take", "self-trade");
+
+    private static final long SILENCE_NS = 5_000 * Time.MILLIS;
+    /** Fewer may simply have been lost. */
+    private static final int UNANSWERED_LEAST = 3;
+    /** Rejects stop showing this long after the last. A trouble that comes and goes raises no more alerts than that. */
+    private static final long LAPSE_NS = 60_000 * Time.MILLIS;
+
+    private final Time time;
+    private final Consumer<String> alert;
+    /** When each trouble was last seen. */
+    private final Map<Trouble, Long> seenNs = new EnumMap<>(Trouble.class);
+
+    private long rejects;
+    private int rejectsInARow;
+    private long rejectedNs;
+    private int unanswered;
+    private long unansweredSinceNs;
+
+    /** What is wrong with a venue that has not halted. */
+    public enum Trouble {
+        REJECTING,
+        SILENT
+    }
+
+    /** The alert's text follows the venue's name. */
+    VenueAlarms(Time time, Consumer<String> alert) {
+        this.time = time;
+        this.alert = alert;
+    }
+
+    public @Nullable Trouble trouble() {
+        if (silent()) {
+            return Trouble.SILENT;
+        }
+        return rejectsInARow >= REJECTS_IN_A_ROW && time.nowNs() - rejectedNs < LAPSE_NS ? Trouble.REJECTING : null;
+    }
+
+    /** The children that the venue has rejected in this term, for any reason. */
+    public long rejects() {
+        return rejects;
+    }
+
+    /** The venue's first word about a child. */
+    void firstWord(VenueReport.Found report) {
+        if (report.state() != ChildState.REJECTED) {
+            rejectsInARow = 0;
+            return;
+        }
+        rejects++;
+        if (report.trouble() != VenueReport.Trouble.HALTED && !HARMLESS_REJECTS.contains(report.reason())) {
+            rejectedNs = time.nowNs();
+            if (++rejectsInARow >= REJECTS_IN_A_ROW && isNews(Trouble.REJECTING)) {
+                String why = report.reason().isEmpty() ? "" : " (" + report.reason() + ")";
+                alert.accept("has rejected " + rejectsInARow + " children in a row, the last being " + report.childId()
+                        + why + ". Orders go to the other venues, perhaps at worse prices");
+            }
+        }
+    }
+
+    /** A new logon does not end the count, since a venue may take logons and nothing else. */
+    void sent() {
+        if (unanswered++ == 0) {
+            unansweredSinceNs = time.nowNs();
+        }
+    }
+
+    void heard() {
+        unanswered = 0;
+    }
+
+    /** A child has waited for an answer long enough to be asked about. */
+    void overdue() {
+        if (silent() && isNews(Trouble.SILENT)) {
+            alert.accept(
+                    "has answered no order, cancel or query for " + (time.nowNs() - unansweredSinceNs) / 1_000_000_000
+                            + " s. Its children may still trade, so their size stays reserved");
+        }
+    }
+
+    private boolean silent() {
+        return unanswered >= UNANSWERED_LEAST && time.nowNs() - unansweredSinceNs >= SILENCE_NS;
+    }
+
+    private boolean isNews(Trouble trouble) {
+        Long before = seenNs.put(trouble, time.nowNs());
+        return before == null || time.nowNs() - before >= LAPSE_NS;
+    }
+}
