@@ -159,8 +159,9 @@ public abstract class AdapterContract {
                 .get(0);
         Found end = queryUntil(logon, child, ChildState.CANCELLED);
 
-        assertEquals(List.of(OFFER_PRICE, Sizes.of(60)), List.of(fill.price(), fill.size()));
-        assertEquals(Sizes.of(60), end.filled());
+        assertEquals(OFFER_PRICE, fill.price());
+        assertContracts(60, fill.size(), "the size of " + fill);
+        assertContracts(60, end.filled(), "the filled size in " + end);
         assertEquals(
                 List.of(fill.execId()),
                 end.executions().stream().map(Execution::execId).toList());
@@ -179,7 +180,7 @@ public abstract class AdapterContract {
 
         logon.events.all(Found.class).stream()
                 .filter(report -> report.state().ended())
-                .forEach(end -> assertEquals(Sizes.of(60), end.filled(), "the filled size in " + end));
+                .forEach(end -> assertContracts(60, end.filled(), "the filled size in " + end));
     }
 
     @Test
@@ -207,12 +208,10 @@ public abstract class AdapterContract {
 
         run(() -> logon.session.reduce(child, Sizes.of(40)));
 
-        assertEquals(
-                Sizes.of(40),
-                logon.events.await(VenueReport.Reduced.class, any -> true).size(),
-                "its whole size");
+        assertContracts(
+                40, logon.events.await(VenueReport.Reduced.class, any -> true).size(), "its whole size");
         venue.offer(500);
-        assertEquals(Sizes.of(40), queryUntil(logon, child, ChildState.FILLED).filled());
+        assertContracts(40, queryUntil(logon, child, ChildState.FILLED).filled(), "its filled size");
         assertEquals(List.of("A-1"), idsRead(), "the orders that the venue read");
     }
 
@@ -248,8 +247,7 @@ public abstract class AdapterContract {
         assertEquals(0, end.filled(), "an immediate order traded after its expiry");
 
         run(() -> logon.session.place(timely));
-        assertEquals(
-                Sizes.of(60), queryUntil(logon, timely, ChildState.CANCELLED).filled(), "the one that was in time");
+        assertContracts(60, queryUntil(logon, timely, ChildState.CANCELLED).filled(), "the one that was in time");
     }
 
     @Test
@@ -450,5 +448,10 @@ public abstract class AdapterContract {
             onLoop.run();
             return true;
         });
+    }
+
+    /** A failure counts in contracts, so an adapter that does not convert its sizes sees a hundredth of what it meant. */
+    private static void assertContracts(long contracts, long size, String what) {
+        assertEquals(Long.toString(contracts), Sizes.text(size), what);
     }
 }

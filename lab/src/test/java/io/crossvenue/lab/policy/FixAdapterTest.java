@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
@@ -116,6 +117,22 @@ class FixAdapterTest extends AdapterContract {
         assertMisreads(
                 child -> with(child, child.side(), child.side() == Side.BUY ? 9_900 : 100, child.postOnly()),
                 "price=9900");
+    }
+
+    @Test
+    void anAdapterThatTakesHundredthsForContractsFails() throws Exception {
+        assertMisreads(
+                child -> new VenueOrder(
+                        child.childId(),
+                        child.symbol(),
+                        child.side(),
+                        child.price(),
+                        Sizes.ONE * child.sizeHundredths(),
+                        child.immediate(),
+                        0,
+                        false,
+                        ""),
+                "size=10700");
     }
 
     @Test
