@@ -50,7 +50,7 @@ public final class MarketCommands {
     /** Shows a book. */
     @Command(name = "book", description = "Show a contract's merged book, best net price first.")
     public static final class Book extends ApiCommand {
-        private static final String COLUMNS = "venue price netPrice size own?";
+        private static final String COLUMNS = "venue price netPrice size own? limitToTake";
 
         @Parameters(paramLabel = "CONTRACT", description = "Its name.")
         String contract;

@@ -1,10 +1,11 @@
 package io.crossvenue.core.plan;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.order.Level;
 import java.util.List;
 
 /** Every usable venue's levels for one outcome of a contract, best net price first. */
 public record MergedBook(List<Row> bids, List<Row> asks, List<ListingState> listings) {
-    /** A level, and how much of it is the desk's own. */
-    public record Row(Level level, long own) {}
+    /** A level, how much of it is the desk's own, and the tightest limit that takes it, if any does. */
+    public record Row(Level level, long own, @Nullable Integer limitToTake) {}
 }

@@ -76,7 +76,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
                     - (oneChild ? total : 0);
             long size =
                     Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
-            if (room <= 0 || (room < BITE_MIN && room * SMALL_BITES_MAX < size)) {
+            if (!worthTaking(room, size)) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -88,7 +88,10 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }
 
-    /** A level as a taker of this outcome on this side sees it. */
+    /** Whether a level of this size is taken by children that may each have no more than this room. */
+static boolean worthTaking(long room, long size) { return room > 0 && (room >= BITE_MIN || room * SMALL_BITES_MAX >= size); }
+
+/** A level as a taker of this outcome on this side sees it. */
     public static Level level(Book book, ListingRules rules, Outcome outcome, Side taker, int yesPrice, long size) {
         int price = Outcome.YES.price(yesPrice, outcome);
         int listedPrice = Outcome.YES.price(yesPrice, book.listing().outcome());
@@ -156,7 +159,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     }
 
     /** The first price on the tick that reaches a level, which may be left from a finer tick. Both are prices of YES. */
-    private static int onTick(Book book, ListingRules rules, Side taker, int yesPrice) {
+    static int onTick(Book book, ListingRules rules, Side taker, int yesPrice) {
         Outcome listed = book.listing().outcome();
         Side side = Outcome.YES.side(taker, listed);
         long cost = side.cost(Outcome.YES.price(yesPrice, listed));

@@ -1,0 +1,54 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.Fees;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+class LimitToTakeTest {
+    @Test
+    void anOrderAtALevelsLimitTakesItAndATighterOneDoesNot() {
+        Random random = new Random(1);
+        for (int round = 0; round < 300; round++) {
+            FeeSchedule fee = Fees.random(random);
+            TestShard shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, fee), Fees.any(random, Outcome.values()));
+            Outcome outcome = Fees.any(random, Outcome.values());
+            shard.a.shows(random.nextBoolean(), 100 * (10 + random.nextInt(80)), 1 + random.nextInt(2_000));
+            MergedBook book = book(shard, outcome);
+            Side side = book.asks().isEmpty() ? Side.SELL : Side.BUY;
+            MergedBook.Row row = (side == Side.BUY ? book.asks() : book.bids()).get(0);
+            Terms terms = new Terms(side, outcome, row.level().size(), row.limitToTake(), TimeInForce.IOC, 0);
+
+            long tighter = shard.submit(terms.with(terms.size(), terms.limit() - (int) side.cost(1)));
+            long exact = shard.submit(terms);
+
+            assertThat(shard.order(tighter).children()).as("round %d", round).isEmpty();
+            assertThat(shard.order(exact).children()).as("round %d", round).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aLevelThatCostsOverADollarWithItsFeeHasNone() {
+        FeeSchedule flat = new FeeSchedule(new FeeRates(0, 0, 20_000), FeeRates.FREE, 10_000, Rounding.UP);
+        TestShard shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, flat), Outcome.YES);
+        shard.a.asks(9_900, 10);
+
+        assertThat(book(shard, Outcome.YES).asks().get(0).limitToTake()).isNull();
+    }
+
+    private static MergedBook book(TestShard shard, Outcome outcome) {
+        long now = shard.time.wallMicros();
+        return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now).merged(outcome);
+    }
+}
