@@ -61,8 +61,12 @@ public final class MarketJson {
     private static void row(JsonOut out, MergedBook.Row row) {
         level(out, row.level());
         out.size("own", row.own());
-Integer limitToTake = row.limitToTake();
-if (limitToTake == null) { out.nothing("limitToTake"); } else { out.price("limitToTake", limitToTake); }
+        Integer limitToTake = row.limitToTake();
+        if (limitToTake == null) {
+            out.nothing("limitToTake");
+        } else {
+            out.price("limitToTake", limitToTake);
+        }
     }
 
     static void level(JsonOut out, Level level) {

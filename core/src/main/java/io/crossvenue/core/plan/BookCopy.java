@@ -62,7 +62,11 @@ public final class BookCopy {
             for (int rank = 0; rank < ladder.depth(); rank++) {
                 Level level =
                         Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));
-                levels.add(new MergedBook.Row(level, half.own[rank], TakingLimit.of(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank))));
+                levels.add(new MergedBook.Row(
+                        level,
+                        half.own[rank],
+                        TakingLimit.of(
+                                venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank))));
             }
         }
         levels.sort(Comparator.comparingLong(row -> taker.cost(row.level().netMicros())));

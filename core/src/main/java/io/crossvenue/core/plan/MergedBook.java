@@ -1,8 +1,8 @@
 package io.crossvenue.core.plan;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.order.Level;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Every usable venue's levels for one outcome of a contract, best net price first. */
 public record MergedBook(List<Row> bids, List<Row> asks, List<ListingState> listings) {

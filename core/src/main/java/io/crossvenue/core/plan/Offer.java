@@ -89,9 +89,11 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     }
 
     /** Whether a level of this size is taken by children that may each have no more than this room. */
-static boolean worthTaking(long room, long size) { return room > 0 && (room >= BITE_MIN || room * SMALL_BITES_MAX >= size); }
+    static boolean worthTaking(long room, long size) {
+        return room > 0 && (room >= BITE_MIN || room * SMALL_BITES_MAX >= size);
+    }
 
-/** A level as a taker of this outcome on this side sees it. */
+    /** A level as a taker of this outcome on this side sees it. */
     public static Level level(Book book, ListingRules rules, Outcome outcome, Side taker, int yesPrice, long size) {
         int price = Outcome.YES.price(yesPrice, outcome);
         int listedPrice = Outcome.YES.price(yesPrice, book.listing().outcome());

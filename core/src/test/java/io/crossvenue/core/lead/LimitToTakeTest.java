@@ -1,20 +1,21 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.order.Side;
-import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.money.Rounding;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.BookCopy;
-import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.Fees;
+import io.crossvenue.core.plan.MergedBook;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class LimitToTakeTest {
     @Test
@@ -22,7 +23,8 @@ class LimitToTakeTest {
         Random random = new Random(1);
         for (int round = 0; round < 300; round++) {
             FeeSchedule fee = Fees.random(random);
-            TestShard shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, fee), Fees.any(random, Outcome.values()));
+            TestShard shard = new TestShard(
+                    new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, fee), Fees.any(random, Outcome.values()));
             Outcome outcome = Fees.any(random, Outcome.values());
             shard.a.shows(random.nextBoolean(), 100 * (10 + random.nextInt(80)), 1 + random.nextInt(2_000));
             MergedBook book = book(shard, outcome);
@@ -49,6 +51,7 @@ class LimitToTakeTest {
 
     private static MergedBook book(TestShard shard, Outcome outcome) {
         long now = shard.time.wallMicros();
-        return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now).merged(outcome);
+        return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
+                .merged(outcome);
     }
 }

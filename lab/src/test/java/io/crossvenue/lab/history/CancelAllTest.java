@@ -17,6 +17,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PartlySaved;
 import java.util.ArrayList;
@@ -92,6 +93,19 @@ class CancelAllTest {
         assertThat(code(front -> front.submit(key("late"), RESTING, front.now().decidedAt(early))))
                 .isEqualTo(RefusalCode.OVERTAKEN);
         assertThat(routers.childrenAtVenue()).isZero();
+    }
+
+    @Test
+    void aSubmitThatIsDatedAMomentAfterTheCancelMayHaveBeenSentFirst() {
+        long sent = nowMicros();
+        routers.ask(front -> front.cancelAll(ALL, Timing.arrived(sent, sent, 1, 1)));
+
+        assertThat(code(front -> front.submit(key("close"), RESTING, Timing.arrived(sent + 4_000, sent + 4_000, 2, 1))))
+                .isEqualTo(RefusalCode.HELD_UP);
+        assertThat(routers.ask(front -> front.submit(key("behind"), RESTING, Timing.arrived(sent, sent, 1, 2)))
+                        .changed())
+                .as("on the cancel's own connection")
+                .isTrue();
     }
 
     @Test

@@ -63,7 +63,8 @@ public record LastWord(Timing timing, long nowMicros) {
 
     /**
      * A submit gets no benefit of the doubt against a cancel-all, since a cancel passes the submits that queue at a leader.
-     * That costs a later submit nothing, because the cancel is not answered until its date is past.
+     * So it is kept out even if it is dated a little later. That costs a submit which follows the cancel's answer nothing,
+     * because the answer waits until both dates' errors are past.
      */
     public void checkSubmit(CancelAllBars bars, OrderKey key, Terms terms) {
         ChangeDate own = timing.date();
@@ -80,8 +81,10 @@ public record LastWord(Timing timing, long nowMicros) {
     private Saved compareStrictly(ChangeDate saved) {
         ChangeDate own = timing.date();
         boolean oneConnection = own.sharesSourceWith(saved) && !timing.statesDecision();
-        boolean close =
-                saved.latestMicros() >= own.earliestMicros() && saved.latestMicros() <= nowMicros + TOLERANCE_MICROS;
+        // Two stated decisions are by one client's clock, and so are exact.
+        long errorMicros = timing.statesDecision() && saved.source() < 0 ? 0 : RESOLUTION_MICROS;
+        boolean close = saved.latestMicros() + errorMicros >= own.earliestMicros()
+                && saved.latestMicros() <= nowMicros + TOLERANCE_MICROS;
         Saved usual = compare(saved);
         return usual == Saved.EARLIER && close && !oneConnection ? Saved.PERHAPS_LATER : usual;
     }

@@ -94,8 +94,8 @@ public final class CancelAllHandler {
         term.leader.propose(new CancelCommand.CancelAll(
                 new MassCancel(orders, date.latestMicros() + doubtMicros, nowMicros), date));
 
-        // Whatever the trader sends after the answer is then dated after the cancel, on any router.
-        long answerNs = term.nowNs() + (LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;
+        // Whatever the trader sends after the answer is then dated clearly after the cancel, on any router.
+        long answerNs = term.nowNs() + (2 * LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;
         term.whenCommitted(() ->
                 term.after(Math.max(0, answerNs - term.nowNs()), () -> caller.tell(new Notice.Saved(caller.id()))));
     }
