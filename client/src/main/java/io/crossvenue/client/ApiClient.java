@@ -183,15 +183,15 @@ public final class ApiClient {
                 new Request("POST", path, CSV, BodyPublishers.ofByteArray(Files.readAllBytes(csv)), decide()), false);
     }
 
-    /** Fills an existing file. A download that breaks off or stalls starts again on the next router. */
-    void download(String path, Path file) throws IOException, InterruptedException {
-        send(
+    /** Fills an existing file, and returns the cursor that came with it, or "". A download that breaks off or stalls starts again on the next router. */
+    String download(String path, Path file) throws IOException, InterruptedException {
+        return send(
                 new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null),
                 false,
                 answer -> HttpResponse.BodySubscribers.mapping(
                         HttpResponse.BodySubscribers.ofFile(
                                 file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                        Path::toString),
+                        saved -> answer.headers().firstValue(TimingHeaders.CURSOR).orElse("")),
                 file.toFile()::length);
     }
 

@@ -1,4 +1,6 @@
 package io.crossvenue.client;
+import java.nio.charset.StandardCharsets;
+import java.net.URLEncoder;
 
 import java.io.IOException;
 import java.io.InputStream;
@@ -14,19 +16,33 @@ public final class FillDownload {
 
     private FillDownload() {}
 
-    /** Returns a file that lasts until the process exits. */
-    public static Path fetch(ApiClient api, String path, @Nullable Instant from, @Nullable Instant to)
+    /**
+     * An export that has arrived whole.
+     *
+     * @param rows a file that lasts until the process exits
+     * @param cursor where the next export takes up; empty for a span of time
+     */
+    public record Fetched(Path rows, String cursor) {}
+
+    public static Fetched ofSpan(ApiClient api, String path, @Nullable Instant from, @Nullable Instant to)
             throws IOException, InterruptedException {
+        return fetch(api, path + "?from=" + (from == null ? "" : from) + "&to=" + (to == null ? "" : to));
+    }
+
+    public static Fetched after(ApiClient api, String path, String cursor) throws IOException, InterruptedException {
+        return fetch(api, path + "?after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8));
+    }
+
+    private static Fetched fetch(ApiClient api, String query) throws IOException, InterruptedException {
         Path raw = temporary();
-        api.download(
-                path + "?heartbeat=true&from=" + (from == null ? "" : from) + "&to=" + (to == null ? "" : to), raw);
+        String cursor = api.download(query + "&heartbeat=true", raw);
         Path rows = temporary();
         try (InputStream in = Files.newInputStream(raw);
                 OutputStream out = Files.newOutputStream(rows)) {
             dropHeartbeats(in, out);
         }
         Files.delete(raw);
-        return rows;
+        return new Fetched(rows, cursor);
     }
 
     /** A heartbeat is an empty line. One inside quotes is part of a cell. */

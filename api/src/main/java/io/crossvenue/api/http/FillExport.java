@@ -1,4 +1,7 @@
 package io.crossvenue.api.http;
+import java.util.stream.IntStream;
+import java.util.concurrent.Callable;
+import io.crossvenue.core.RefusalCode;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
@@ -31,125 +34,190 @@ final class FillExport {
 
     private static final HttpAnswer HEAD = new HttpAnswer(200, "text/csv; charset=utf-8", Buffer.buffer(0));
 
+    /** A venue with nothing to report is heard from every second, so a span that has just ended is soon known to be whole. */
+    private static final int SPAN_CHECKS_MAX = 10;
+
+    /** Whoever gives an end further ahead than this knows that the span is not over, and wants what there is so far. */
+    private static final long SO_FAR_MICROS = TimeUnit.MINUTES.toMicros(1);
+
     private final ApiThread apiThread;
+    private final Front front;
     private final HttpCall call;
     private final HttpServerResponse response;
-    private final long fromMicros;
-    private final long toMicros;
-    private final Deque<Function<Cursor, CompletableFuture<Front.Page>>> sources = new ArrayDeque<>();
-    /** An order that finishes during the desk's export is met twice. This has its version at the first meeting. */
-    private final Map<String, Long> metOpen = new HashMap<>();
-
+    private final Query query;
+    private final boolean wantsHeartbeat;
+    private final Deque<Source> sources = new ArrayDeque<>();
     private final CompletableFuture<HttpAnswer> done = new CompletableFuture<>();
+    private @Nullable Cursor nextAfter;
     private boolean readerGone;
 
-    /**
-     * The desk's history has a final order again for each time that it was corrected. Retention removes the earlier
-     * versions first, so only having met one shows that its rows are written.
-     */
-    private final OrdersMet metFinal = new OrdersMet();
-
-    private final boolean wantsHeartbeat;
+    private record Source(Cursor start, Function<Cursor, CompletableFuture<Front.Page>> page) {}
 
     FillExport(ApiThread apiThread, HttpCall call) {
         this.apiThread = apiThread;
+        this.front = apiThread.front();
         this.call = call;
         this.response = call.request().response();
         Refusal.require(
                 call.request().version() != HttpVersion.HTTP_1_0,
                 "use HTTP/1.1: over HTTP/1.0 an export that was cut short would look whole");
-        Query query = call.query("from", "to", "heartbeat");
+        this.query = call.query("from", "to", "after", "heartbeat");
         this.wantsHeartbeat = query.flag("heartbeat");
-        this.fromMicros = query.time("from", 0);
-        this.toMicros = query.time("to", Long.MAX_VALUE);
-        Refusal.require(fromMicros < toMicros, "from must be before to");
     }
 
     CompletableFuture<HttpAnswer> ofTrader() {
-        sources.add(cursor -> apiThread.front().orders(call.trader().name(), false, cursor, PAGE));
-        fetch(Cursor.START, 1);
-        return done;
+        return export(call.trader().name());
     }
 
-    /** Open orders come first: one that finishes meanwhile is then still ahead of us, among the finished. */
     CompletableFuture<HttpAnswer> ofDesk() {
-
-        sources.add(cursor -> apiThread.front().allOpenOrders(cursor, PAGE));
-        sources.add(cursor -> apiThread.front().allFinishedOrders(fromMicros, cursor, PAGE));
-        fetch(Cursor.START, 1);
-        return done;
+        return export("");
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void fetch(Cursor from, int attempt) {
-        sources.getFirst().apply(from).thenCompose(this::write).whenComplete((page, failure) -> {
-            if (response.closed() || readerGone) {
-                done.complete(HEAD);
-            } else if (failure == null) {
-                proceed(page.next());
-            } else if (!response.headWritten()) {
-                done.completeExceptionally(failure);
-            } else if (failure.getCause() instanceof Refusal && attempt < TRIES_MAX) {
-                apiThread.loop().schedule(RETRY_NS, () -> fetch(from, attempt + 1));
-            } else {
-                call.request().connection().close();
-                done.completeExceptionally(failure);
-            }
+    private CompletableFuture<HttpAnswer> export(String owner) {
+        return (query.has("after") ? afterCursor(owner) : ofSpan(owner)).thenCompose(rows -> {
+            fetch(rows, sources.getFirst().start, 1);
+            return done.whenComplete((answer, failure) -> close(rows));
         });
     }
 
-    private void proceed(@Nullable Cursor next) {
+    private CompletableFuture<ExportRows> ofSpan(String owner) {
+        long fromMicros = query.time("from", 0);
+        long toMicros = query.time("to", Long.MAX_VALUE);
+        Refusal.require(fromMicros < toMicros, "from must be before to");
+        if (owner.isEmpty()) {
+            addOpenThenFinished(owner, new Source(Cursor.START, at -> front.allFinishedOrders(fromMicros, at, PAGE)));
+        } else {
+            sources.add(new Source(Cursor.START, at -> front.orders(owner, false, at, PAGE)));
+        }
+        CompletableFuture<?> heard = toMicros > front.clockMicros() + SO_FAR_MICROS
+                ? CompletableFuture.completedFuture(null)
+                : awaitHeard(owner, toMicros, 1);
+        return heard.thenApply(unused -> new SpanRows(fromMicros, toMicros, front::shardOf));
+    }
+
+    private CompletableFuture<Boolean> awaitHeard(String owner, long toMicros, int attempt) {
+        return front.checkHeard(owner, toMicros).thenApply(unused -> true).exceptionallyCompose(failure -> {
+            if (!(failure.getCause() instanceof Refusal refusal && refusal.code() == RefusalCode.SPAN_INCOMPLETE)
+                    || attempt == SPAN_CHECKS_MAX
+                    || response.closed()) {
+                return CompletableFuture.failedFuture(failure);
+            }
+            CompletableFuture<Boolean> later = new CompletableFuture<>();
+            apiThread.loop().schedule(RETRY_NS, () -> later.complete(true));
+            return later.thenCompose(unused -> awaitHeard(owner, toMicros, attempt + 1));
+        });
+    }
+
+    private CompletableFuture<ExportRows> afterCursor(String owner) {
+        Refusal.require(
+                query.text("from").isEmpty() && query.text("to").isEmpty(), "give either after, or from and to");
+        Cursor after = Cursor.parse(query.text("after"));
+        boolean whole = !after.equals(Cursor.START);
+        addOpenThenFinished(owner, new Source(after, at -> front.finishedOrders(owner, at, PAGE, whole)));
+        // A cursor that is of no use is found out here, while the answer can still say why.
+        return front.finishedOrders(owner, after, 1, whole)
+                .thenCompose(unused -> front.booked())
+                .thenApply(through -> {
+                    Refusal.require(
+                            IntStream.range(0, after.positions().size())
+                                    .allMatch(shard -> through.covers(shard, after.positions().get(shard))),
+                            "after is ahead of all that this cluster has booked; it is another's, or from before a restore");
+                    nextAfter = through;
+                    return new BookedRows(after, through, front::shardOf);
+                });
+    }
+
+    /** An open order that finishes meanwhile is then still ahead of us, among the finished. */
+    private void addOpenThenFinished(String owner, Source finished) {
+        sources.add(new Source(
+                Cursor.START, at -> owner.isEmpty() ? front.allOpenOrders(at, PAGE) : front.orders(owner, true, at, PAGE)));
+        sources.add(finished);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void fetch(ExportRows rows, Cursor from, int attempt) {
+        sources.getFirst()
+                .page
+                .apply(from)
+                .thenCompose(page -> send(() -> rows.add(page.orders()), wantsHeartbeat).thenApply(any -> page))
+                .whenComplete((page, failure) -> {
+                    if (response.closed() || readerGone) {
+                        done.complete(HEAD);
+                    } else if (failure == null) {
+                        proceed(rows, page.next());
+                    } else if (response.headWritten() && failure.getCause() instanceof Refusal && attempt < TRIES_MAX) {
+                        apiThread.loop().schedule(RETRY_NS, () -> fetch(rows, from, attempt + 1));
+                    } else {
+                        fail(failure);
+                    }
+                });
+    }
+
+    private void proceed(ExportRows rows, @Nullable Cursor next) {
         if (next == null) {
             sources.removeFirst();
         }
         if (sources.isEmpty()) {
-            response.end();
-            done.complete(HEAD);
+            sendHeld(rows);
         } else {
-            fetch(next == null ? Cursor.START : next, 1);
+            fetch(rows, next == null ? sources.getFirst().start : next, 1);
         }
     }
 
-    /** Completes when the page's rows are in the socket, or the socket has closed. */
-    private CompletableFuture<Front.Page> write(Front.Page page) {
-        if (!call.keyValidIn(apiThread.front().desk())) {
-            throw new Problem(HttpCode.BAD_KEY, "the key has been revoked");
-        }
-        return call.offLoop(() -> rows(page)).thenCompose(rows -> {
-            if (response.closed()) {
-                return CompletableFuture.completedFuture(page);
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void sendHeld(ExportRows rows) {
+        send(rows::takeHeld, false).whenComplete((any, failure) -> {
+            if (response.closed() || readerGone) {
+                done.complete(HEAD);
+            } else if (failure != null) {
+                fail(failure);
+            } else if (any) {
+                sendHeld(rows);
+            } else {
+                response.end();
+                done.complete(HEAD);
             }
-            if (!response.headWritten()) {
-                HEAD.writeHead(response.setChunked(true)
-                        .putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
-                response.write(FillRows.HEADER);
-            }
-            Future<Void> written = rows.isEmpty() ? Future.succeededFuture() : response.write(rows);
-            return written.onFailure(failure -> readerGone = true).map(page).toCompletionStage();
         });
     }
 
-    private String rows(Front.Page page) throws IOException {
-        StringBuilder rows = new StringBuilder();
-        for (Order order : page.orders()) {
-            long exported = Math.max(metOpen.getOrDefault(order.id(), -1L), metBefore(order) ? order.supersedes() : -1);
-            FillRows.append(rows, order, trade -> trade.version() > exported && inSpan(trade.tradedAtMicros()));
-            if (!order.isFinal()) {
-                metOpen.put(order.id(), order.version());
-            }
+    private void fail(Throwable failure) {
+        if (response.headWritten()) {
+            call.request().connection().close();
         }
-        return rows.isEmpty() && wantsHeartbeat ? "\n" : rows.toString();
+        done.completeExceptionally(failure);
     }
 
-    /** Earlier releases stored a venue's date even if it was before 1970. */
-    private boolean inSpan(long atMicros) {
-        return Math.max(0, atMicros) >= fromMicros && atMicros < toMicros;
+    /** Completes when the rows are in the socket, or the socket has closed. It tells whether there were any. */
+    private CompletableFuture<Boolean> send(Callable<String> work, boolean heartbeat) {
+        if (!call.keyValidIn(front.desk())) {
+            return CompletableFuture.failedFuture(new Problem(HttpCode.BAD_KEY, "the key has been revoked"));
+        }
+        return call.offLoop(work).thenCompose(rows -> {
+            if (response.closed()) {
+                return CompletableFuture.completedFuture(false);
+            }
+            if (!response.headWritten()) {
+                writeHead();
+            }
+            String text = rows.isEmpty() && heartbeat ? "\n" : rows;
+            Future<Void> written = text.isEmpty() ? Future.succeededFuture() : response.write(text);
+            return written.onFailure(failure -> readerGone = true).map(!rows.isEmpty()).toCompletionStage();
+        });
     }
 
-    private boolean metBefore(Order order) {
-        return order.isFinal()
-                && !(order.fills().isEmpty() && order.corrections().isEmpty())
-                && !metFinal.add(apiThread.front().shardOf(order.key().contract()), order.number())
-                && order.end() != null;
+    private void writeHead() {
+        if (nextAfter != null) {
+            response.putHeader(TimingHeaders.CURSOR, nextAfter.text());
+        }
+        HEAD.writeHead(response.setChunked(true).putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
+        response.write(FillRows.HEADER);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void close(ExportRows rows) {
+        call.offLoop(() -> {
+            rows.close();
+            return rows;
+        });
     }
 }

@@ -1,4 +1,5 @@
 package io.crossvenue.api.http;
+import java.util.function.Function;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
@@ -38,9 +39,14 @@ public final class FillRows {
 
     /** A bust is a negative row. A new price is a negative row with the old figures, and then a row with the new. */
     static void append(StringBuilder rows, Order order, Predicate<Fill> wanted) throws IOException {
+        append(trade -> rows, order, wanted);
+    }
+
+    /** The same, with a place of its own for each trade's rows. */
+    static void append(Function<Fill, StringBuilder> rows, Order order, Predicate<Fill> wanted) throws IOException {
         for (Fill fill : order.fills()) {
             if (wanted.test(fill)) {
-                append(rows, order, fill, "fill", "");
+                append(rows.apply(fill), order, fill, "fill", "");
             }
         }
         // By fill: what stands of it so far, if anything.
@@ -53,7 +59,7 @@ public final class FillRows {
             standing.put(idOf(correction.trade()), Correction.net(before, List.of(correction)));
             if (wanted.test(correction.trade())) {
                 for (Fill figures : figures(correction, before)) {
-                    append(rows, order, figures, Words.of(correction.kind()), correction.id());
+                    append(rows.apply(correction.trade()), order, figures, Words.of(correction.kind()), correction.id());
                 }
             }
         }

@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 
 /** One trader's updates on one WebSocket. A reader that falls too far behind is cut off, and resumes from its last cursor. */
 final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket {
-    static final String CURSOR_HEADER = "Crossvenue-Cursor";
 
     private static final Logger LOG = LoggerFactory.getLogger(OrderWebSocket.class);
     private static final short BROKEN = 1002;
@@ -122,7 +121,7 @@ final class OrderWebSocket implements Front.StreamListener, StreamOutbox.Socket 
     @Override
     public void opened(Cursor at) {
         reached = at;
-        call.request().response().putHeader(CURSOR_HEADER, at.text());
+        call.request().response().putHeader(TimingHeaders.CURSOR, at.text());
         beat();
     }
 

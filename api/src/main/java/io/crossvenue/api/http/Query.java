@@ -24,6 +24,10 @@ final class Query {
         }
     }
 
+    boolean has(String name) {
+        return values.contains(name);
+    }
+
     String text(String name) {
         return Objects.requireNonNullElse(values.get(name), "");
     }

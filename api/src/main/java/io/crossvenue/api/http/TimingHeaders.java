@@ -15,6 +15,9 @@ public final class TimingHeaders {
     public static final String SEEN = "Crossvenue-Seen";
     public static final String REVISION = "Crossvenue-Revision";
 
+    /** Where a stream or an export can be taken up again. */
+    public static final String CURSOR = "Crossvenue-Cursor";
+
     private TimingHeaders() {}
 
     /** Throws a {@link Refusal} if a header is malformed. */

@@ -528,6 +528,21 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Cursor> booked() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         throw new UnsupportedOperationException();
     }

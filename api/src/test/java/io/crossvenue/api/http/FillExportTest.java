@@ -1,4 +1,6 @@
 package io.crossvenue.api.http;
+import io.crossvenue.core.RefusalCode;
+import java.net.http.HttpResponse;
 
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
@@ -242,6 +244,44 @@ class FillExportTest {
                     .startsWith("HTTP/1.0 400")
                     .contains("use HTTP/1.1");
         }
+    }
+
+    @Test
+    void anExportByCursorHasEachRowBetweenItsCursorsOnceInTheOrderOfBooking() throws IOException {
+        Order first = order(1, "a", 3);
+        Correction bust = correction(Correction.Kind.BUST, "c1", first.fills().get(0), 5_000, 11);
+        Correction later = correction(Correction.Kind.BUST, "c2", first.fills().get(1), 5_000, 12);
+        server.front.booked = Cursor.parse("b");
+        server.front.onOpenPage = from -> page(null, ended(first, bust, later));
+        server.front.onPage = from -> page(null, first, ended(first, bust));
+
+        assertThat(rows("/v1/admin/fills?after=1", OPERATOR))
+                .extracting(row -> row.get("kind") + " " + row.get("execId"))
+                .containsExactly("fill e2", "fill e3", "bust e1");
+        assertThat(server.get("/v1/fills?after=", ALICE).headers().allValues("Crossvenue-Cursor"))
+                .containsExactly("b");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"after=c,ahead of all", "after=%24,not one that a router gave", "after=&to=1970-01-02T00:00:00Z,either"})
+    void aCursorThatCannotBeMeantIsRefused(String query, String complaint) {
+        server.front.booked = Cursor.parse("b");
+        server.front.onPage = from -> page(null);
+
+        HttpResponse<String> answer = server.get("/v1/fills?" + query, ALICE);
+
+        assertThat(answer.statusCode()).isEqualTo(400);
+        assertThat(answer.body()).contains(complaint);
+    }
+
+    @Test
+    void aSpanIsExportedOnlyOnceTheVenuesHaveToldOfIt() {
+        server.front.onPage = from -> page(null);
+        server.front.onCheckHeard =
+                () -> CompletableFuture.failedFuture(new Refusal(RefusalCode.SPAN_INCOMPLETE, "alder is away"));
+
+        assertThat(server.get("/v1/fills?to=1970-01-01T00:00:01Z", ALICE).body()).contains("503", "span-incomplete");
+        assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
     }
 
     private List<CSVRecord> rows(String path, String key) throws IOException {

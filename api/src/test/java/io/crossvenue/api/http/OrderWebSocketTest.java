@@ -83,7 +83,7 @@ class OrderWebSocketTest {
                     new BufferedReader(new InputStreamReader(client.getInputStream(), StandardCharsets.US_ASCII));
 
             assertThat(answer.lines().takeWhile(line -> !line.isEmpty()))
-                    .contains(OrderWebSocket.CURSOR_HEADER + ": " + ScriptedFront.OPENED_AT.text());
+                    .contains(TimingHeaders.CURSOR + ": " + ScriptedFront.OPENED_AT.text());
         }
     }
 

@@ -66,6 +66,8 @@ final class ScriptedFront implements Front {
     final BlockingQueue<OrderRef> cancelled = new LinkedBlockingQueue<>();
     final BlockingQueue<Timing> timings = new LinkedBlockingQueue<>();
     volatile long askedTradedSinceMicros;
+    volatile Cursor booked = Cursor.START;
+    volatile Supplier<CompletableFuture<?>> onCheckHeard = () -> CompletableFuture.completedFuture(true);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
     volatile boolean ready = true;
     volatile boolean reopening;
@@ -206,6 +208,21 @@ final class ScriptedFront implements Front {
     public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
         askedTradedSinceMicros = tradedSinceMicros;
         return onPage.apply(from);
+    }
+
+    @Override
+    public CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole) {
+        return onPage.apply(from);
+    }
+
+    @Override
+    public CompletableFuture<Cursor> booked() {
+        return CompletableFuture.completedFuture(booked);
+    }
+
+    @Override
+    public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
+        return onCheckHeard.get();
     }
 
     @Override

@@ -1,4 +1,11 @@
 package io.crossvenue.client.trade;
+import static java.nio.file.StandardOpenOption.SYNC;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import java.nio.file.StandardCopyOption;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
@@ -29,6 +36,20 @@ public final class ExportCommand extends ApiCommand {
     @Nullable
     Path file;
 
+    @Option(
+            names = "--after",
+            paramLabel = "CURSOR",
+            description = "Only what was booked after an earlier export, whose cursor this is. '' starts from the first row.")
+    @Nullable
+    String after;
+
+    @Option(
+            names = "--cursor-file",
+            paramLabel = "FILE",
+            description = "Take that cursor from this file, if it exists, and save the next one there. Successive exports then have every row once.")
+    @Nullable
+    Path cursorFile;
+
     @Override
     protected boolean needsOperator() {
         return desk;
@@ -37,14 +58,45 @@ public final class ExportCommand extends ApiCommand {
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
         Refusal.require(!json, "export writes CSV; for JSON, use 'list --json'");
-        Path fetched = FillDownload.fetch(api, desk ? "/v1/admin/fills" : "/v1/fills", range.from, range.to);
+        String path = desk ? "/v1/admin/fills" : "/v1/fills";
+        if (after == null && cursorFile == null) {
+            save(FillDownload.ofSpan(api, path, range.from, range.to).rows());
+            return;
+        }
+        Refusal.require(range.from == null && range.to == null, "give either a cursor, or --from and --to");
+        FillDownload.Fetched fetched = FillDownload.after(api, path, lastCursor());
+        save(fetched.rows());
+        if (cursorFile == null) {
+            err().println("The next export takes --after " + fetched.cursor());
+        } else {
+            Path next = Path.of(cursorFile + ".new");
+            Files.writeString(next, fetched.cursor() + "\n", CREATE, TRUNCATE_EXISTING, SYNC);
+            Files.move(next, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+
+    private String lastCursor() throws IOException {
+        if (after != null) {
+            return after;
+        }
+        return cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile).strip() : "";
+    }
+
+    /** The rows must be safe before the cursor moves past them. */
+    private void save(Path fetched) throws IOException {
         if (file == null) {
             try (Reader rows = Files.newBufferedReader(fetched)) {
                 rows.transferTo(out());
             }
+            if (out().checkError()) {
+                throw new IOException("the export could not be written to standard output");
+            }
         } else {
-            try (OutputStream whole = Files.newOutputStream(file)) {
-                Files.copy(fetched, whole);
+            try (FileChannel whole = FileChannel.open(file, WRITE, CREATE, TRUNCATE_EXISTING)) {
+                Files.copy(fetched, Channels.newOutputStream(whole));
+                if (Files.isRegularFile(file)) {
+                    whole.force(true);
+                }
             }
         }
     }

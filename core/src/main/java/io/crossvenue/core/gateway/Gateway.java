@@ -242,6 +242,11 @@ public final class Gateway {
         return poller.waitingChildIds();
     }
 
+    /** The children that may have traded before this time of the venue's without our hearing. */
+    public Stream<String> unaccountedFor(long venueMicros) {
+        return poller.unaccountedFor(venueMicros).map(watch -> watch.venueOrder.childId());
+    }
+
     public int watched() {
         return poller.watched();
     }

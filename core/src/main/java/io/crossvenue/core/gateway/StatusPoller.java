@@ -102,6 +102,17 @@ final class StatusPoller {
         return waiting.stream().map(watch -> watch.venueOrder.childId());
     }
 
+    /** A session tells of each fill as it is made, so a child is accounted for once it has been heard of on this one. */
+    Stream<ChildWatch> unaccountedFor(long venueMicros) {
+        if (session == null || timing.venueMicros(contactNs) < venueMicros) {
+            return watches.values().stream();
+        }
+        return (resting.allConfirmed() ? active.copy(Integer.MAX_VALUE) : watches.values())
+                .stream()
+                        .filter(watch ->
+                                !watch.absent && (watch.suspect || !watch.acknowledged || watch.venueOrder.immediate() || watch.heardNs - logonNs < 0));
+    }
+
     int watched() {
         return watches.size();
     }

@@ -27,6 +27,9 @@ public interface FinishedOrders {
     /** Everyone's orders with versions above {@code afterVersion}, lowest first. A corrected one comes again. */
     List<Order> after(long afterVersion, int limit);
 
+    /** No order with a version above this one has been removed or lost. Ask after reading the orders. */
+    long wholeAfter();
+
     /** This version or a later one, such that no order in between has a fill or a correction at or since the time. */
     long skipTradedBefore(long afterVersion, long micros);
 

@@ -146,6 +146,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
+    public long wholeAfter() {
+        return position.wholeAfter();
+    }
+
+    @Override
     public long skipTradedBefore(long afterVersion, long micros) {
         return TradeTimes.skip(tables, position, afterVersion, micros);
     }

@@ -72,10 +72,15 @@ public sealed interface Call {
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}
 
     /**
-     * Finished orders with versions above the one given, lowest first. Unless the time is 0, those that have not traded
-     * since then may be left out. Answered with {@link Notice.Many}.
+     * Finished orders with versions above the one given, lowest first. Answered with {@link Notice.Many}.
+     *
+     * @param tradedSinceMicros unless it is 0, those that have not traded since then may be left out
+     * @param whole it is refused if the archive no longer has them all
      */
-    record Finished(long afterVersion, int limit, long tradedSinceMicros) implements Call {}
+    record Finished(String owner, long afterVersion, int limit, long tradedSinceMicros, boolean whole) implements Call {}
+
+    /** Answered with {@link Notice.Saved}, or refused if a fill that its venue dates before this time may yet come. */
+    record CheckHeard(String owner, long beforeMicros) implements Call {}
 
     /**
      * Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused.

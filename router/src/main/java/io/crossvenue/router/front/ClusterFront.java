@@ -254,7 +254,30 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
-        return page(from, 0, limit, after -> new Call.Finished(after, limit, tradedSinceMicros), Pages::finished);
+        return page(from, 0, limit, after -> new Call.Finished("", after, limit, tradedSinceMicros, false), Pages::finished);
+    }
+
+    @Override
+    public CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole) {
+        return page(from, 0, limit, after -> new Call.Finished(owner, after, limit, 0, whole), Pages::finished);
+    }
+
+    @Override
+    public CompletableFuture<Cursor> booked() {
+        return map(
+                callEveryShard(new Call.ReadIndex(), Notice.Confirmed.class),
+                all -> new Cursor(all.stream().map(Notice.Confirmed::version).toList()));
+    }
+
+    @Override
+    public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
+        return callEveryShard(new Call.CheckHeard(owner, beforeMicros), Notice.Saved.class);
+    }
+
+    private <N extends Notice> CompletableFuture<List<N>> callEveryShard(Call call, Class<N> answer) {
+        return Futures.all(IntStream.range(0, shards.size())
+                .mapToObj(shard -> call(shard, "", call, answer))
+                .toList());
     }
 
     @Override

@@ -131,6 +131,19 @@ public interface Front {
     CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit);
 
     /**
+     * The same of one trader, or of everyone if the owner is empty.
+     *
+     * @param whole it fails if some that finished after the cursor are no longer kept
+     */
+    CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole);
+
+    /** How far each shard has committed. Every read that begins afterwards sees all changes through there. */
+    CompletableFuture<Cursor> booked();
+
+    /** Fails if a fill of this trader's, or anyone's if the owner is empty, may yet come with a venue's time before this one. */
+    CompletableFuture<?> checkHeard(String owner, long beforeMicros);
+
+    /**
      * Follows a trader's orders through any failover. From {@link Cursor#START} it begins with the open orders and those
      * that have finished and are still in memory; from another cursor, with every order that has changed since. An order may
      * skip states, never goes back, and may trail an answer. Throws a {@link Refusal} for a cursor that does not fit this cluster.

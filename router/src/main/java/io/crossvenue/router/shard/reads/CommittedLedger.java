@@ -65,8 +65,12 @@ public final class CommittedLedger {
         return ledger.get().orders().indexesOf(trader).changedAfter(version).iterator();
     }
 
-    /** In version order. */
-    Iterator<Order> finishedAfter(long version) {
-        return ledger.get().orders().finishedAfter(version).iterator();
+    /** In version order. An empty owner stands for everyone. */
+    Iterator<Order> finishedAfter(String owner, long version) {
+        OrderTable orders = ledger.get().orders();
+        return (owner.isEmpty()
+                        ? orders.finishedAfter(version)
+                        : orders.indexesOf(owner).changedAfter(version).filter(Order::isFinal))
+                .iterator();
     }
 }

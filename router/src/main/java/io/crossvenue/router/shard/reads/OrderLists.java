@@ -1,4 +1,6 @@
 package io.crossvenue.router.shard.reads;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.Refusal;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.StreamPosition;
@@ -80,13 +82,26 @@ final class OrderLists {
     }
 
     void finished(Caller caller, Call.Finished call) {
-        long since = call.tradedSinceMicros();
         long after = call.afterVersion();
-        archive.read(
-                caller,
-                orders -> orders.after(since == 0 ? after : orders.skipTradedBefore(after, since), call.limit()),
-                stored ->
-                        tell(caller, merge(committed.finishedAfter(after), applied(stored), BY_VERSION, call.limit())));
+        archive.read(caller, orders -> new Kept(stored(orders, call), orders.wholeAfter()), kept -> {
+            if (call.whole() && after < kept.wholeAfter) {
+                throw new Refusal(
+                        RefusalCode.CURSOR_TOO_OLD,
+                        "orders that ended after this cursor are no longer kept, so rows would be missing;"
+                                + " start again with an empty one, and reconcile");
+            }
+            tell(caller, merge(committed.finishedAfter(call.owner(), after), applied(kept.orders), BY_VERSION, call.limit()));
+        });
+    }
+
+    private record Kept(List<Order> orders, long wholeAfter) {}
+
+    private static List<Order> stored(FinishedOrders orders, Call.Finished call) {
+        long since = call.tradedSinceMicros();
+        long after = since == 0 ? call.afterVersion() : orders.skipTradedBefore(call.afterVersion(), since);
+        return call.owner().isEmpty()
+                ? orders.after(after, call.limit())
+                : orders.ofTraderAfter(call.owner(), after, call.limit());
     }
 
     void follow(Caller caller, Call.Follow call) {

@@ -1,4 +1,5 @@
 package io.crossvenue.router.shard.replica;
+import io.crossvenue.core.lead.UnheardFills;
 
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -18,6 +19,7 @@ record ShardCalls(
     void addTo(CallHandlers handlers) {
         handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
+        handlers.on(Call.CheckHeard.class, this::checkHeard);
         handlers.on(Call.Waive.class, this::waive);
     }
 
@@ -33,6 +35,13 @@ record ShardCalls(
                 caller,
                 new Notice.HealthIs(
                         caller.id(), HealthCheck.of(committed, term.leader, market, router, term.wallMicros()))));
+    }
+
+    private void checkHeard(Caller caller, Call.CheckHeard check) {
+        confirmations.whenConfirmed(
+                () -> UnheardFills.before(check.beforeMicros(), check.owner(), term.leader, term.wallMicros())
+                        .ifPresentOrElse(
+                                caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
     }
 
     private void waive(Caller caller, Call.Waive waive) {

@@ -80,7 +80,7 @@ class OrderListsTest implements OrderLists.Stored {
 
     @Test
     void theHistoryEndsWhereTheLedgerDoes() {
-        Call.Finished call = new Call.Finished(0, 100, 0);
+        Call.Finished call = new Call.Finished("", 0, 100, 0, false);
 
         lists.finished(front.caller(call), call);
 
