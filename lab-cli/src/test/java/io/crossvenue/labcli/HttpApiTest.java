@@ -258,7 +258,7 @@ class HttpApiTest {
     @Test
     void theExampleAlertsUseOnlyMetricsThatRoutersHave() throws Exception {
         api.call(400, trader, "submitOrder", "{}");
-        StringBuilder served = new StringBuilder("crossvenue_events_total{ appears with its first event");
+        StringBuilder served = new StringBuilder();
         for (int router = 0; router < 3; router++) {
             served.append(
                     new ApiDescription(CLUSTER.info().routers().get(router).http())
@@ -272,5 +272,12 @@ class HttpApiTest {
                         .map(name -> name.group()))
                 .hasSizeGreaterThan(10)
                 .allSatisfy(name -> assertThat(served).containsPattern(name + "[{ ]"));
+        assertThat(Pattern.compile("crossvenue_events_total\\{event=\"[^\"]+\"}")
+                        .matcher(Files.readString(Path.of("../deploy/alerts.yml")))
+                        .results()
+                        .map(series -> series.group()))
+                .as("series that must exist before their first event")
+                .isNotEmpty()
+                .allSatisfy(series -> assertThat(served).contains(series));
     }
 }

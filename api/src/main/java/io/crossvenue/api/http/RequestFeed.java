@@ -1,4 +1,5 @@
 package io.crossvenue.api.http;
+import java.util.concurrent.TimeUnit;
 
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
@@ -49,7 +50,14 @@ final class RequestFeed {
     /** Decoded, the shortest header takes some forty times its bytes. */
     static final int HEADER_LINES_MAX = 100;
 
+    /**
+     * A client that has closed only its sending side looks the same as one that has given up. So it is served, but counts
+     * as gone once a request has had no answer for this long.
+     */
+    private static final long HALF_CLOSED_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final Channel channel;
+    private final Loop loop;
     private final ReadClock.Line line;
     private final UnreadInput input;
     private final HeldClient held;
@@ -75,7 +83,14 @@ final class RequestFeed {
     private boolean stuck;
     private boolean feeding;
     private boolean farewell;
+    private boolean reset;
+    private boolean halfClosed;
     private boolean gone;
+
+    /** Whether an answer has begun and not ended, as an export's does. */
+    private boolean midAnswer;
+
+    private long answeredNs;
 
     /** Hears what becomes of the connection. */
     interface Listener {
@@ -95,7 +110,9 @@ final class RequestFeed {
 
     RequestFeed(Channel channel, Loop loop, ReadClock.Line line, UnreadInput input, Listener listener) {
         this.channel = channel;
+        this.loop = loop;
         this.line = line;
+        answeredNs = loop.nowNs() - HALF_CLOSED_NS;
         held = new HeldClient(loop);
         this.input = input;
         this.listener = listener;
@@ -129,6 +146,30 @@ final class RequestFeed {
         leave();
     }
 
+    private void inputEnded() {
+        if (reset || passed == null) {
+            end();
+        } else if (!halfClosed) {
+            halfClosed = true;
+            input.cut();
+            leaveUnlessAnswered();
+            feedSoon();
+        }
+    }
+
+    /** Writing to a client that has gone brings a reset, so an answer that has begun needs no deadline here. */
+    private void leaveUnlessAnswered() {
+        long now = loop.nowNs();
+        long waitedNs = midAnswer || leavingBytes >= 0
+                ? 0
+                : Math.min(now - answeredNs, now - Objects.requireNonNull(passed).latestNs());
+        if (waitedNs >= HALF_CLOSED_NS) {
+            leave();
+        } else if (!gone) {
+            loop.schedule(HALF_CLOSED_NS - waitedNs, this::leaveUnlessAnswered);
+        }
+    }
+
     private void leave() {
         if (!gone) {
             gone = true;
@@ -143,7 +184,7 @@ final class RequestFeed {
     }
 
     private void feedSoon() {
-        if (gone || !decoded.isEmpty() || !input.isEmpty()) {
+        if (gone || halfClosed || !decoded.isEmpty() || !input.isEmpty()) {
             channel.eventLoop().execute(this::feed);
         }
     }
@@ -160,7 +201,8 @@ final class RequestFeed {
         } finally {
             feeding = false;
         }
-        if (input.isCut() && input.isEmpty() && decoded.isEmpty()) {
+        boolean owesAnswer = halfClosed && !gone && ((answering && !inBody) || leavingBytes >= 0);
+        if (input.isCut() && input.isEmpty() && decoded.isEmpty() && !owesAnswer) {
             PendingConnections.drop(channel);
         }
     }
@@ -225,7 +267,7 @@ final class RequestFeed {
     /** A WebSocket has no requests, and Vert.x sees to its bytes. */
     private void upgraded() {
         ChannelHandlerContext decoder = bytes.context;
-        if (decoder == null || gone || !decoded.isEmpty()) {
+        if (decoder == null || gone || halfClosed || !decoded.isEmpty()) {
             PendingConnections.drop(channel);
             return;
         }
@@ -252,10 +294,12 @@ final class RequestFeed {
     }
 
     /** Beneath TLS, which would close the channel on a reset, as Vert.x would. The end of the input follows. */
-    private static final class Resets extends ChannelInboundHandlerAdapter {
+    private final class Resets extends ChannelInboundHandlerAdapter {
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            if (!(cause instanceof IOException)) {
+            if (cause instanceof IOException) {
+                reset = true;
+            } else {
                 context.fireExceptionCaught(cause);
             }
         }
@@ -284,7 +328,7 @@ final class RequestFeed {
         @Override
         public void channelReadComplete(ChannelHandlerContext unused) {
             input.burstEnded(farewell);
-            if (input.isCut()) {
+            if (input.isCut() && !halfClosed) {
                 leave();
             }
             feed();
@@ -293,7 +337,7 @@ final class RequestFeed {
         @Override
         public void userEventTriggered(ChannelHandlerContext own, Object event) {
             if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
-                end();
+                inputEnded();
             } else {
                 farewell |= event instanceof SslCloseCompletionEvent;
                 own.fireUserEventTriggered(event);
@@ -303,7 +347,7 @@ final class RequestFeed {
         /** A decoder that has been given part of a message asks for more, even while reading is paused. */
         @Override
         public void read(ChannelHandlerContext own) {
-            if (!input.paused()) {
+            if (!input.paused() && !halfClosed) {
                 own.read();
             }
         }
@@ -336,6 +380,7 @@ final class RequestFeed {
             boolean upgrade = HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status);
             boolean last = message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status);
             ChannelPromise written = last ? promise.unvoid() : promise;
+            midAnswer = !last && !HttpResponseStatus.CONTINUE.equals(status);
             if (upgrade) {
                 // Later, so that Netty and Vert.x have put in their own handlers.
                 written.addListener(done -> own.executor().execute(RequestFeed.this::upgraded));
@@ -366,6 +411,7 @@ final class RequestFeed {
 
         private void left(boolean whole) {
             leavingBytes = -1;
+            answeredNs = loop.nowNs();
             if (stuck) {
                 stuck = false;
                 listener.unstuck();

@@ -1,4 +1,7 @@
 package io.crossvenue.api.http;
+import io.vertx.core.http.HttpHeaders;
+import java.util.stream.Collectors;
+import java.util.ArrayList;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
@@ -37,6 +40,9 @@ final class Routes {
     private final LocalRouter local;
     private final Capacity capacity;
     private final Metrics metrics;
+    private final List<Served> served = new ArrayList<>();
+
+    private record Served(HttpMethod method, Pattern paths) {}
 
     Routes(
             Vertx vertx,
@@ -64,11 +70,11 @@ final class Routes {
         refuse(
                 404,
                 new Problem(RefusalCode.NOT_FOUND, "there is nothing at this path; /v1/openapi.json lists the calls"));
-        refuse(
-                405,
-                new Problem(
+        router.errorHandler(405, context -> new Problem(
                         HttpCode.WRONG_METHOD,
-                        "this path does not take this method; /v1/openapi.json lists the calls"));
+                        "this path does not take this method; /v1/openapi.json lists the calls")
+                .answer()
+                .send(context.response().putHeader(HttpHeaders.ALLOW, allowed(context.normalizedPath()))));
         return request -> {
             if (origins.answersPreflight(request)) {
                 return;
@@ -218,6 +224,7 @@ final class Routes {
         anyone("/v1/ready", "checkReady", status::ready);
         anyone("/metrics", "getMetrics", status::metrics);
         anyone("/v1/openapi.json", "getOpenApi", files::openApi);
+        Stream.of(GET, HEAD).forEach(method -> served.add(new Served(method, Pattern.compile(StaticFiles.CONSOLE_PATHS))));
         router.getWithRegex(StaticFiles.CONSOLE_PATHS)
                 .method(HEAD)
                 .handler(new RequestGate(
@@ -252,7 +259,16 @@ final class Routes {
     private RequestGate add(HttpMethod method, String path, Operation operation) {
         RequestGate gate = new RequestGate(operation, apiThread, local, metrics);
         router.route(method, path).handler(gate);
+        served.add(new Served(method, Pattern.compile(path.replaceAll(":\\w+", "[^/]+") + "/?")));
         return gate;
+    }
+
+    private String allowed(String path) {
+        return served.stream()
+                .filter(each -> each.paths.matcher(path).matches())
+                .map(each -> each.method.name())
+                .sorted()
+                .collect(Collectors.joining(", "));
     }
 
     private void refuse(int status, Problem problem) {

@@ -1,4 +1,9 @@
 package io.crossvenue.api.metrics;
+import io.crossvenue.platform.Host;
+import io.crossvenue.router.archive.ArchiveEvent;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.router.RouterEvent;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.ShardHealth;
@@ -37,6 +42,12 @@ public final class Metrics implements AutoCloseable {
             .mapToObj(Duration::ofMillis)
             .toArray(Duration[]::new);
 
+    private static final List<String> KNOWN_EVENTS = Stream.<Enum<?>[]>of(
+                    RouterEvent.values(), RoutingEvent.values(), ReplicationEvent.values(), ArchiveEvent.values())
+            .flatMap(Stream::of)
+            .map(Host::nameOf)
+            .toList();
+
     private final PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     private final ClusterGauges cluster = new ClusterGauges(registry);
     private final LatencySeries latency = new LatencySeries();
@@ -45,6 +56,7 @@ public final class Metrics implements AutoCloseable {
     private final Supplier<Map<String, Long>> events;
     private final Set<String> countedEvents = new HashSet<>();
     private final Timer timeToDone;
+    private Map<String, Long> eventCounts = Map.of();
 
     /** @param events how often each rare branch has been taken */
     public Metrics(Supplier<Map<String, Long>> events) {
@@ -105,10 +117,12 @@ public final class Metrics implements AutoCloseable {
     public synchronized String scrape(
             boolean serving, List<Front.ReplicaView> replicas, List<ShardHealth> led, Desk desk) {
         cluster.update(serving, replicas, led, desk);
-        events.get().keySet().stream()
+        eventCounts = events.get();
+        // Prometheus sees no increase in a series that first appears at 1.
+        Stream.concat(KNOWN_EVENTS.stream(), eventCounts.keySet().stream())
                 .filter(countedEvents::add)
                 .forEach(event -> FunctionCounter.builder(
-                                "crossvenue.events", events, all -> all.get().getOrDefault(event, 0L))
+                                "crossvenue.events", this, all -> all.eventCounts.getOrDefault(event, 0L))
                         .description("Rare branches taken")
                         .tag("event", event)
                         .register(registry));

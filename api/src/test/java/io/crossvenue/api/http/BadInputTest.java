@@ -194,4 +194,13 @@ class BadInputTest {
                 .isEqualTo(json(answer).path("status").asInt());
         assertThat(answer.headers().firstValue("content-type")).hasValue("application/problem+json");
     }
+
+    @ParameterizedTest
+    @CsvSource({"/v1/me,GET", "/v1/orders/K1,'DELETE, GET, PATCH'", "/index.html,'GET, HEAD'"})
+    void aWrongMethodIsToldTheRightOnes(String path, String allowed) {
+        var answer = SERVER.call("PUT", path, ALICE, "");
+
+        assertThat(answer.statusCode()).isEqualTo(405);
+        assertThat(answer.headers().allValues("Allow")).containsExactly(allowed);
+    }
 }

@@ -58,6 +58,17 @@ class PipeliningTest {
         }
     }
 
+    @Test
+    void aClientThatClosesItsSendingSideGetsEveryAnswerAndThenTheEnd() throws IOException {
+        try (Socket client = server.raw(DOCUMENT + submit() + cancels(1))) {
+            client.shutdownOutput();
+
+            assertThat(client.getInputStream().readAllBytes())
+                    .asString(US_ASCII)
+                    .containsSubsequence("HTTP/1.1 200", "HTTP/1.1 201", "HTTP/1.1 202");
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({"12,false", "12,true", "400,false", "400,true"})
     void cancelsOutliveTheirConnectionAndNewOrdersDoNot(int count, boolean reset) throws Exception {

@@ -1,4 +1,7 @@
 package io.crossvenue.lab.history;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -27,6 +30,18 @@ class EnterByTest {
 
         routers.runFor(100);
         assertThat(routers.childrenAtVenue()).isZero();
+    }
+
+    @Test
+    void anExpiredOrderWithNoEnterByGetsItsOrderOrAFinalRefusal() {
+        long expireAt = enterWithin(100).options().enterByMicros();
+        Terms terms = new Terms(Side.BUY, Outcome.YES, 5_00, 100, TimeInForce.GTD, expireAt);
+        String id = routers.result(submit(leader, "entered", terms)).order().id();
+
+        routers.runFor(1_000);
+
+        assertThat(refusal("lost on its way", terms)).isEqualTo(Kind.NEVER_ENTERED);
+        assertThat(routers.result(submit(leader, "entered", terms)).order().id()).isEqualTo(id);
     }
 
     @Test

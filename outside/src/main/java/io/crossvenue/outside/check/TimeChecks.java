@@ -1,4 +1,5 @@
 package io.crossvenue.outside.check;
+import java.util.stream.Stream;
 
 import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.Event.Outage;
@@ -78,11 +79,11 @@ final class TimeChecks {
     static void majorityTime(History history, Tally tally) {
         long slack = history.clockSlack;
         for (OrderHistory order : history.orders()) {
-            String enterBy = order.terms.enterBy();
             for (Call call : order.calls) {
                 if (call.status() == 410) {
                     tally.expect(
-                            enterBy != null && call.t() + slack >= Micros.parse(enterBy),
+                            Stream.of(order.terms.enterBy(), order.terms.expireAt())
+                                    .anyMatch(time -> time != null && call.t() + slack >= Micros.parse(time)),
                             "410 before enterBy",
                             order.terms,
                             call);
