@@ -22,6 +22,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Telling a cancel by hand from a pull and from lost history](cancels-by-hand.md)
 - [Corrections, and what an operator's word may rest on](corrections.md)
 - [Children's deadlines by one backoff rule](deadlines-by-backoff.md)
+- [Exports by a cursor](exports-by-cursor.md)
 - [Children that arrive after their order's expiry](late-children.md)
 - [The name under which a cluster logs on](logon-name.md)
 - [Mass cancels and disconnects under real message limits](mass-cancels-under-tight-limits.md)

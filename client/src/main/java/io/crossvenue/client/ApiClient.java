@@ -191,7 +191,9 @@ public final class ApiClient {
                 answer -> HttpResponse.BodySubscribers.mapping(
                         HttpResponse.BodySubscribers.ofFile(
                                 file, StandardOpenOption.WRITE, StandardOpenOption.TRUNCATE_EXISTING),
-                        saved -> answer.headers().firstValue(TimingHeaders.CURSOR).orElse("")),
+                        saved -> answer.headers()
+                                .firstValue(TimingHeaders.CURSOR)
+                                .orElse("")),
                 file.toFile()::length);
     }
 

@@ -1,10 +1,10 @@
 package io.crossvenue.client;
-import java.nio.charset.StandardCharsets;
-import java.net.URLEncoder;
 
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;

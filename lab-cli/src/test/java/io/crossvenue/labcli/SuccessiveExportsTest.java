@@ -26,7 +26,7 @@ class SuccessiveExportsTest {
     @Test
     void togetherTheyHaveEveryRowOnceThroughALeadersKill() throws Exception {
         terminal.ok("buy C0 100 0.30 --tif gtc --venues alder --as T0");
-        fillRestingBid(10);
+        fillRestingBid(10, 10);
         take("C1", "T0");
         take("C2", "T1");
         exportMore();
@@ -38,7 +38,7 @@ class SuccessiveExportsTest {
         CLUSTER.kill(CLUSTER.leader());
         exportMore();
         terminal.await("explain " + busted + " --as T0", "bust of");
-        fillRestingBid(20);
+        fillRestingBid(20, 30);
         take("C4", "T1");
         exportMore();
         exportMore();
@@ -53,15 +53,16 @@ class SuccessiveExportsTest {
                 .isSorted();
     }
 
-    private void fillRestingBid(int size) throws InterruptedException {
-        String order = terminal.ok("list --as T0").lines()
+    private void fillRestingBid(int size, int total) throws InterruptedException {
+        String order = terminal.ok("list --as T0")
+                .lines()
                 .filter(line -> line.contains(" C0 "))
                 .findFirst()
                 .orElseThrow()
                 .split(" ", 2)[0];
         terminal.await("explain " + order + " --as T0", "alder has it");
         CLUSTER.setBook("alder", "C0", "", "0.20 " + size);
-        terminal.await("explain " + order + " --as T0", " " + size + " at 0.30 on alder, fee");
+        terminal.await("explain " + order + " --as T0", "filled " + total + " of 100");
     }
 
     private String take(String contract, String trader) throws Exception {

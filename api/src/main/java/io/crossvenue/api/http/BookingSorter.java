@@ -91,7 +91,8 @@ final class BookingSorter {
             throw new IOException("an export cannot be sorted, since " + folder + " has under 1 GiB free");
         }
         if (file == null) {
-            file = FileChannel.open(Files.createTempFile(folder, "crossvenue-export", ""), READ, WRITE, DELETE_ON_CLOSE);
+            file = FileChannel.open(
+                    Files.createTempFile(folder, "crossvenue-export", ""), READ, WRITE, DELETE_ON_CLOSE);
         }
         long start = file.position();
         DataOutputStream out = new DataOutputStream(new BufferedOutputStream(Channels.newOutputStream(file)));
@@ -112,7 +113,8 @@ final class BookingSorter {
     private void resume(long at, long end) throws IOException {
         if (at < end) {
             ByteBuffer head = read(at, HEAD_BYTES);
-            runs.add(new Run(new Place(head.getLong(), head.getInt(), head.getLong()), at + HEAD_BYTES, head.getInt(), end));
+            runs.add(new Run(
+                    new Place(head.getLong(), head.getInt(), head.getLong()), at + HEAD_BYTES, head.getInt(), end));
         }
     }
 

@@ -1,26 +1,22 @@
 package io.crossvenue.api.http;
-import java.util.stream.IntStream;
-import java.util.concurrent.Callable;
-import io.crossvenue.core.RefusalCode;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.Order;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.vertx.core.Future;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,7 +116,8 @@ final class FillExport {
                 .thenApply(through -> {
                     Refusal.require(
                             IntStream.range(0, after.positions().size())
-                                    .allMatch(shard -> through.covers(shard, after.positions().get(shard))),
+                                    .allMatch(shard -> through.covers(
+                                            shard, after.positions().get(shard))),
                             "after is ahead of all that this cluster has booked; it is another's, or from before a restore");
                     nextAfter = through;
                     return new BookedRows(after, through, front::shardOf);
@@ -130,7 +127,8 @@ final class FillExport {
     /** An open order that finishes meanwhile is then still ahead of us, among the finished. */
     private void addOpenThenFinished(String owner, Source finished) {
         sources.add(new Source(
-                Cursor.START, at -> owner.isEmpty() ? front.allOpenOrders(at, PAGE) : front.orders(owner, true, at, PAGE)));
+                Cursor.START,
+                at -> owner.isEmpty() ? front.allOpenOrders(at, PAGE) : front.orders(owner, true, at, PAGE)));
         sources.add(finished);
     }
 
@@ -139,7 +137,8 @@ final class FillExport {
         sources.getFirst()
                 .page
                 .apply(from)
-                .thenCompose(page -> send(() -> rows.add(page.orders()), wantsHeartbeat).thenApply(any -> page))
+                .thenCompose(page ->
+                        send(() -> rows.add(page.orders()), wantsHeartbeat).thenApply(any -> page))
                 .whenComplete((page, failure) -> {
                     if (response.closed() || readerGone) {
                         done.complete(HEAD);
@@ -201,7 +200,9 @@ final class FillExport {
             }
             String text = rows.isEmpty() && heartbeat ? "\n" : rows;
             Future<Void> written = text.isEmpty() ? Future.succeededFuture() : response.write(text);
-            return written.onFailure(failure -> readerGone = true).map(!rows.isEmpty()).toCompletionStage();
+            return written.onFailure(failure -> readerGone = true)
+                    .map(!rows.isEmpty())
+                    .toCompletionStage();
         });
     }
 
@@ -209,7 +210,8 @@ final class FillExport {
         if (nextAfter != null) {
             response.putHeader(TimingHeaders.CURSOR, nextAfter.text());
         }
-        HEAD.writeHead(response.setChunked(true).putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
+        HEAD.writeHead(
+                response.setChunked(true).putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
         response.write(FillRows.HEADER);
     }
 

@@ -1,5 +1,4 @@
 package io.crossvenue.api.http;
-import java.util.function.Function;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.commons.csv.CSVFormat;
@@ -59,7 +59,12 @@ public final class FillRows {
             standing.put(idOf(correction.trade()), Correction.net(before, List.of(correction)));
             if (wanted.test(correction.trade())) {
                 for (Fill figures : figures(correction, before)) {
-                    append(rows.apply(correction.trade()), order, figures, Words.of(correction.kind()), correction.id());
+                    append(
+                            rows.apply(correction.trade()),
+                            order,
+                            figures,
+                            Words.of(correction.kind()),
+                            correction.id());
                 }
             }
         }

@@ -42,7 +42,9 @@ final class Origins {
         }
         HttpServerResponse response = request.response()
                 .putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_ORIGIN, origin)
-                .putHeader(HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS, TimingHeaders.REVISION + ", " + TimingHeaders.CURSOR);
+                .putHeader(
+                        HttpHeaders.ACCESS_CONTROL_EXPOSE_HEADERS,
+                        TimingHeaders.REVISION + ", " + TimingHeaders.CURSOR);
         if (!request.method().equals(HttpMethod.OPTIONS)) {
             return false;
         }

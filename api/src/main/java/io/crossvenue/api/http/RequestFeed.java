@@ -1,5 +1,4 @@
 package io.crossvenue.api.http;
-import java.util.concurrent.TimeUnit;
 
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
@@ -38,6 +37,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -162,7 +162,8 @@ final class RequestFeed {
         long now = loop.nowNs();
         long waitedNs = midAnswer || leavingBytes >= 0
                 ? 0
-                : Math.min(now - answeredNs, now - Objects.requireNonNull(passed).latestNs());
+                : Math.min(
+                        now - answeredNs, now - Objects.requireNonNull(passed).latestNs());
         if (waitedNs >= HALF_CLOSED_NS) {
             leave();
         } else if (!gone) {

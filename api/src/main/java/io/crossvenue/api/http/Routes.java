@@ -1,7 +1,4 @@
 package io.crossvenue.api.http;
-import io.vertx.core.http.HttpHeaders;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
 
 import static io.vertx.core.http.HttpMethod.DELETE;
 import static io.vertx.core.http.HttpMethod.GET;
@@ -17,12 +14,15 @@ import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.RefusalCode;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.ext.web.Router;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each API thread. */
@@ -70,11 +70,13 @@ final class Routes {
         refuse(
                 404,
                 new Problem(RefusalCode.NOT_FOUND, "there is nothing at this path; /v1/openapi.json lists the calls"));
-        router.errorHandler(405, context -> new Problem(
-                        HttpCode.WRONG_METHOD,
-                        "this path does not take this method; /v1/openapi.json lists the calls")
-                .answer()
-                .send(context.response().putHeader(HttpHeaders.ALLOW, allowed(context.normalizedPath()))));
+        router.errorHandler(
+                405,
+                context -> new Problem(
+                                HttpCode.WRONG_METHOD,
+                                "this path does not take this method; /v1/openapi.json lists the calls")
+                        .answer()
+                        .send(context.response().putHeader(HttpHeaders.ALLOW, allowed(context.normalizedPath()))));
         return request -> {
             if (origins.answersPreflight(request)) {
                 return;
@@ -224,7 +226,8 @@ final class Routes {
         anyone("/v1/ready", "checkReady", status::ready);
         anyone("/metrics", "getMetrics", status::metrics);
         anyone("/v1/openapi.json", "getOpenApi", files::openApi);
-        Stream.of(GET, HEAD).forEach(method -> served.add(new Served(method, Pattern.compile(StaticFiles.CONSOLE_PATHS))));
+        Stream.of(GET, HEAD)
+                .forEach(method -> served.add(new Served(method, Pattern.compile(StaticFiles.CONSOLE_PATHS))));
         router.getWithRegex(StaticFiles.CONSOLE_PATHS)
                 .method(HEAD)
                 .handler(new RequestGate(

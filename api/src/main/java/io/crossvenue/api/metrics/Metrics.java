@@ -1,14 +1,14 @@
 package io.crossvenue.api.metrics;
-import io.crossvenue.platform.Host;
-import io.crossvenue.router.archive.ArchiveEvent;
-import io.crossvenue.replication.ReplicationEvent;
-import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.router.RouterEvent;
 
+import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.platform.Host;
+import io.crossvenue.replication.ReplicationEvent;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.archive.ArchiveEvent;
 import io.crossvenue.router.front.Front;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;

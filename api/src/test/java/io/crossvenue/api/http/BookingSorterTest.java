@@ -31,7 +31,8 @@ class BookingSorterTest {
         }
         sorter.close();
 
-        assertThat(sorted).hasToString(bookings.stream().map(BookingSorterTest::row).collect(Collectors.joining()));
+        assertThat(sorted)
+                .hasToString(bookings.stream().map(BookingSorterTest::row).collect(Collectors.joining()));
     }
 
     private static String row(int n) {

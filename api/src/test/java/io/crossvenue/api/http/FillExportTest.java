@@ -1,6 +1,4 @@
 package io.crossvenue.api.http;
-import io.crossvenue.core.RefusalCode;
-import java.net.http.HttpResponse;
 
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
@@ -12,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.End;
 import io.crossvenue.core.order.Fill;
@@ -26,6 +25,7 @@ import io.crossvenue.router.front.Front;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.Socket;
+import java.net.http.HttpResponse;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -263,7 +263,8 @@ class FillExportTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"after=c,ahead of all", "after=%24,not one that a router gave", "after=&to=1970-01-02T00:00:00Z,either"})
+    @CsvSource({"after=c,ahead of all", "after=%24,not one that a router gave", "after=&to=1970-01-02T00:00:00Z,either"
+    })
     void aCursorThatCannotBeMeantIsRefused(String query, String complaint) {
         server.front.booked = Cursor.parse("b");
         server.front.onPage = from -> page(null);
@@ -280,7 +281,8 @@ class FillExportTest {
         server.front.onCheckHeard =
                 () -> CompletableFuture.failedFuture(new Refusal(RefusalCode.SPAN_INCOMPLETE, "alder is away"));
 
-        assertThat(server.get("/v1/fills?to=1970-01-01T00:00:01Z", ALICE).body()).contains("503", "span-incomplete");
+        assertThat(server.get("/v1/fills?to=1970-01-01T00:00:01Z", ALICE).body())
+                .contains("503", "span-incomplete");
         assertThat(server.get("/v1/fills", ALICE).body()).isEqualTo(FillRows.HEADER);
     }
 

@@ -57,7 +57,8 @@ final class ReconcileCommand extends OperatorCommand {
         // The desk goes first: a venue records a fill before it reports it, so the records then have all that the desk
         // had.
         Instant exportedFrom = from == null ? null : from.minus(SKEW);
-        Path export = FillDownload.ofSpan(api, admin("fills"), exportedFrom, null).rows();
+        Path export =
+                FillDownload.ofSpan(api, admin("fills"), exportedFrom, null).rows();
         long exportedMicros = micros(exportedFrom);
         long fromMicros = micros(from);
         long toMicros = micros(to);

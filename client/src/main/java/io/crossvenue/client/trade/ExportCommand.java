@@ -1,11 +1,9 @@
 package io.crossvenue.client.trade;
+
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
-import java.nio.file.StandardCopyOption;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
@@ -13,10 +11,12 @@ import io.crossvenue.client.FillDownload;
 import io.crossvenue.client.TimeRange;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.Reader;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,14 +39,16 @@ public final class ExportCommand extends ApiCommand {
     @Option(
             names = "--after",
             paramLabel = "CURSOR",
-            description = "Only what was booked after an earlier export, whose cursor this is. '' starts from the first row.")
+            description =
+                    "Only what was booked after an earlier export, whose cursor this is. '' starts from the first row.")
     @Nullable
     String after;
 
     @Option(
             names = "--cursor-file",
             paramLabel = "FILE",
-            description = "Take that cursor from this file, if it exists, and save the next one there. Successive exports then have every row once.")
+            description =
+                    "Take that cursor from this file, if it exists, and save the next one there. Successive exports then have every row once.")
     @Nullable
     Path cursorFile;
 
@@ -79,7 +81,9 @@ public final class ExportCommand extends ApiCommand {
         if (after != null) {
             return after;
         }
-        return cursorFile != null && Files.exists(cursorFile) ? Files.readString(cursorFile).strip() : "";
+        return cursorFile != null && Files.exists(cursorFile)
+                ? Files.readString(cursorFile).strip()
+                : "";
     }
 
     /** The rows must be safe before the cursor moves past them. */

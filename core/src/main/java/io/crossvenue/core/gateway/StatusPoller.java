@@ -109,8 +109,11 @@ final class StatusPoller {
         }
         return (resting.allConfirmed() ? active.copy(Integer.MAX_VALUE) : watches.values())
                 .stream()
-                        .filter(watch ->
-                                !watch.absent && (watch.suspect || !watch.acknowledged || watch.venueOrder.immediate() || watch.heardNs - logonNs < 0));
+                        .filter(watch -> !watch.absent
+                                && (watch.suspect
+                                        || !watch.acknowledged
+                                        || watch.venueOrder.immediate()
+                                        || watch.heardNs - logonNs < 0));
     }
 
     int watched() {

@@ -1,7 +1,4 @@
 package io.crossvenue.lab.history;
-import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.order.Outcome;
-import io.crossvenue.core.order.Side;
 
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
@@ -11,7 +8,10 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderOptions;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
@@ -41,7 +41,8 @@ class EnterByTest {
         routers.runFor(1_000);
 
         assertThat(refusal("lost on its way", terms)).isEqualTo(Kind.NEVER_ENTERED);
-        assertThat(routers.result(submit(leader, "entered", terms)).order().id()).isEqualTo(id);
+        assertThat(routers.result(submit(leader, "entered", terms)).order().id())
+                .isEqualTo(id);
     }
 
     @Test

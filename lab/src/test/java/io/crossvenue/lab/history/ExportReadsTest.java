@@ -57,14 +57,16 @@ class ExportReadsTest {
         Order order = routers.trade("o", 5);
         Cursor after = routers.ask(Front::booked);
         routers.runFor(2_000);
-        assertThat(routers.ask(front -> front.finishedOrders(ANN.name(), before, 10, true)).orders())
+        assertThat(routers.ask(front -> front.finishedOrders(ANN.name(), before, 10, true))
+                        .orders())
                 .containsExactly(order);
 
         routers.runFor(10_000);
 
         assertThatThrownBy(() -> routers.ask(front -> front.finishedOrders(ANN.name(), before, 10, true)))
                 .hasMessageContaining("no longer kept");
-        assertThat(routers.ask(front -> front.finishedOrders("", after, 10, true)).orders())
+        assertThat(routers.ask(front -> front.finishedOrders("", after, 10, true))
+                        .orders())
                 .isEmpty();
     }
 

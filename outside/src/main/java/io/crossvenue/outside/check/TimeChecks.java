@@ -1,5 +1,4 @@
 package io.crossvenue.outside.check;
-import java.util.stream.Stream;
 
 import io.crossvenue.outside.record.Event.Call;
 import io.crossvenue.outside.record.Event.Outage;
@@ -7,6 +6,7 @@ import io.crossvenue.outside.record.Micros;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Deadlines and timestamps, against the client's own clock. A majority of the routers must have the right time. */
 final class TimeChecks {

@@ -77,7 +77,8 @@ public sealed interface Call {
      * @param tradedSinceMicros unless it is 0, those that have not traded since then may be left out
      * @param whole it is refused if the archive no longer has them all
      */
-    record Finished(String owner, long afterVersion, int limit, long tradedSinceMicros, boolean whole) implements Call {}
+    record Finished(String owner, long afterVersion, int limit, long tradedSinceMicros, boolean whole)
+            implements Call {}
 
     /** Answered with {@link Notice.Saved}, or refused if a fill that its venue dates before this time may yet come. */
     record CheckHeard(String owner, long beforeMicros) implements Call {}

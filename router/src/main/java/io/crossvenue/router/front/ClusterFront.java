@@ -254,7 +254,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
-        return page(from, 0, limit, after -> new Call.Finished("", after, limit, tradedSinceMicros, false), Pages::finished);
+        return page(
+                from,
+                0,
+                limit,
+                after -> new Call.Finished("", after, limit, tradedSinceMicros, false),
+                Pages::finished);
     }
 
     @Override

@@ -66,7 +66,8 @@ public final class EntryDeadline {
         } else if (term.leader.ahead().history().mayLackOrdersSince(keptSinceMicros())) {
             throw mayBeMissing();
         }
-        throw new Refusal(Kind.NEVER_ENTERED, "expireAt is in the past: the order was never entered, and never will be");
+        throw new Refusal(
+                Kind.NEVER_ENTERED, "expireAt is in the past: the order was never entered, and never will be");
     }
 
     /** Such a submit can be neither entered nor told that it never will be. */
@@ -131,9 +132,9 @@ public final class EntryDeadline {
     }
 
     private static Refusal mayBeMissing() {
- return new Refusal(
-                    Kind.FORGOTTEN,
-                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now"
-                            + STOP);
-}
+        return new Refusal(
+                Kind.FORGOTTEN,
+                "the cluster has lost history, so an order made by this submit may be missing; none can be made now"
+                        + STOP);
+    }
 }

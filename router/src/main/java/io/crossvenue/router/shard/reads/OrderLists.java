@@ -1,7 +1,7 @@
 package io.crossvenue.router.shard.reads;
-import io.crossvenue.core.RefusalCode;
-import io.crossvenue.core.Refusal;
 
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
@@ -90,7 +90,13 @@ final class OrderLists {
                         "orders that ended after this cursor are no longer kept, so rows would be missing;"
                                 + " start again with an empty one, and reconcile");
             }
-            tell(caller, merge(committed.finishedAfter(call.owner(), after), applied(kept.orders), BY_VERSION, call.limit()));
+            tell(
+                    caller,
+                    merge(
+                            committed.finishedAfter(call.owner(), after),
+                            applied(kept.orders),
+                            BY_VERSION,
+                            call.limit()));
         });
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.router.shard.replica;
-import io.crossvenue.core.lead.UnheardFills;
 
 import io.crossvenue.core.lead.HealthCheck;
+import io.crossvenue.core.lead.UnheardFills;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
@@ -38,10 +38,9 @@ record ShardCalls(
     }
 
     private void checkHeard(Caller caller, Call.CheckHeard check) {
-        confirmations.whenConfirmed(
-                () -> UnheardFills.before(check.beforeMicros(), check.owner(), term.leader, term.wallMicros())
-                        .ifPresentOrElse(
-                                caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
+        confirmations.whenConfirmed(() -> UnheardFills.before(
+                        check.beforeMicros(), check.owner(), term.leader, term.wallMicros())
+                .ifPresentOrElse(caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
     }
 
     private void waive(Caller caller, Call.Waive waive) {
