@@ -16,7 +16,7 @@ import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.liquidity.MarketMemory;
 import io.crossvenue.core.lead.resting.RestingOrders;
 import io.crossvenue.core.lead.routing.Routing;
-import io.crossvenue.core.lead.routing.SteppingAside;
+import io.crossvenue.core.lead.routing.Colleagues;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.CorrectionCommand;
@@ -250,8 +250,8 @@ public final class Leader {
         time.hold();
         try {
             admission.submit(key, terms);
-            SteppingAside.Choice choice = routing.survey.choose(key.contract(), terms);
-            Arrival arrival = routing.survey.arrival(key.contract(), terms, choice);
+            Colleagues.Choice choice = routing.survey.choose(key.contract(), terms);
+            Arrival arrival = routing.survey.arrival(choice);
             proposals.propose(new Command.Submit(key, terms, checked, arrival, decidedAtMicros));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
             routing.arrive(number, choice);

@@ -70,7 +70,7 @@ public final class Book {
         void offered();
 
         /** It is called for the prices given to {@link Book#watchLevel}, and for some others. */
-        void levelChanged(Book book, Side maker, int price, long size);
+        void levelChanged(Book book, Side maker, int price, long sizeBefore, long size);
 
         void stateChanged();
     }
@@ -248,8 +248,9 @@ public final class Book {
         }
         Side maker = listed.side(venueSide, Outcome.YES);
         int price = listed.price(venuePrice, Outcome.YES);
+        long sizeBefore = side(maker).sizeAt(price);
         if (size <= 0) {
-            last(maker).gone(price, side(maker).sizeAt(price), feed.batches());
+            last(maker).gone(price, sizeBefore, feed.batches());
         }
         side(maker).set(price, size);
         if (watcher == null) {
@@ -261,7 +262,7 @@ public final class Book {
             watcher.offered();
         }
         if (((bid ? watchedBidBits : watchedAskBits) & bitOf(price)) != 0) {
-            watcher.levelChanged(this, maker, price, size);
+            watcher.levelChanged(this, maker, price, sizeBefore, size);
         }
     }
 

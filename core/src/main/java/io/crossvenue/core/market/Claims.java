@@ -30,6 +30,8 @@ final class Claims {
         SIZE,
         /** It hides its size, for an order that cannot send its child yet and may never. */
         HELD,
+        /** It hides its size, which was a resting child's of the desk. */
+        LEFT,
         /** It hides all that there is, at its price and at every better one. */
         ALL,
         /** It hides nothing. A resting child of this size counts as the desk's own, and may not be on the feed. */
@@ -86,15 +88,17 @@ final class Claims {
 
         private void count(int sign) {
             totals.claims += sign;
-            if (kind == Kind.SIZE || kind == Kind.HELD) {
-                totals.sizes.add(cost, sign * size);
-                if (kind == Kind.HELD) {
-                    totals.held.add(cost, sign * size);
-                }
+            if (kind == Kind.UNSHOWN) {
+                totals.unshown.add(cost, sign);
             } else if (kind == Kind.ALL) {
                 totals.gone.add(cost, sign);
                 if (!mayBeDoubted()) {
                     totals.surelyGone.add(cost, sign);
+                }
+            } else {
+                totals.sizes.add(cost, sign * size);
+                if (kind != Kind.SIZE) {
+                    (kind == Kind.HELD ? totals.held : totals.left).add(cost, sign * size);
                 }
             }
         }
@@ -105,6 +109,10 @@ final class Claims {
         final PriceTotals sizes = new PriceTotals();
         /** The part of the sizes that is {@link Kind#HELD}. */
         final PriceTotals held = new PriceTotals();
+        /** And the part that is {@link Kind#LEFT}. */
+        final PriceTotals left = new PriceTotals();
+        /** How many are {@link Kind#UNSHOWN}. */
+        final PriceTotals unshown = new PriceTotals();
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
 
@@ -150,6 +158,20 @@ final class Claims {
 
     void markTaken(Side taker, int price, long size, Moment when) {
         mark(taker, Kind.SIZE, price, size, when);
+    }
+
+    void markLeft(Side taker, int price, long size, Moment when) {
+        mark(taker, Kind.LEFT, price, size, when);
+    }
+
+    /** How much of what the feed shows has left the desk's resting children. */
+    long left(Side taker, int price) {
+        return totals(taker).left.at(taker.cost(price));
+    }
+
+    /** Whether the feed shows the desk's resting children at this price as they are. */
+    boolean showsOwn(Side taker, int price) {
+        return left(taker, price) == 0 && totals(taker).unshown.at(taker.cost(price)) == 0;
     }
 
     void expire(long caughtUpMicros) {

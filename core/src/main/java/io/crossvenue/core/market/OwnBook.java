@@ -41,7 +41,7 @@ public final class OwnBook {
         return venue;
     }
 
-    /** @param size what may yet fill of it, if it rests on the book */
+    /** @param size what may yet fill of it */
     void add(Own own, long size) {
         int slot = slot(own.side(), own.resting());
         OwnLevels known = levels[slot];
@@ -122,6 +122,73 @@ public final class OwnBook {
         return level == null ? 0 : level.sizeOf(resting);
     }
 
+    /** A new child joins the back of a level that shows this much. Call it once the child has been added. */
+    public void joinsQueue(Own resting, long displayed) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        if (level != null) {
+            long others = othersAt(level, resting.side(), displayed + level.sizeOf(resting));
+            long lastKnown = showsOwn(resting.side(), resting.price()) ? 0 : level.places().othersSize();
+            level.places().joins(resting.id(), Math.max(others, Math.min(displayed, lastKnown)));
+        }
+    }
+
+    /** The level showed this much when the feed was last whole. That says nothing while the desk's own part is changing. */
+    public void queueShowed(Side maker, int price, long displayed) {
+        OwnLevel level = restingAt(maker, price);
+        if (level != null && displayed >= level.total() && showsOwn(maker, price)) {
+            level.places().othersShow(displayed - level.total());
+        }
+    }
+
+    /** The child has traded, so nothing is queued ahead of it. */
+    public void reached(Own resting) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        if (level != null) {
+            level.places().reached(resting.id());
+        }
+    }
+
+    /** A venue has stopped a taker with this price at the first of the desk's children in its way. */
+    public void stoppedAtOwn(Side taker, int price) {
+        inTheWay(taker, price).stream().findFirst().ifPresent(level -> reached(level.first()));
+    }
+
+    /**
+     * The part of a level's free size that a taker gets before it reaches any of the desk's children at that price.
+     *
+     * @param contested what other takers may yet get first, whatever they have claimed
+     */
+    public long aheadOfOwn(Side taker, int price, long displayed, long free, long contested) {
+        OwnLevel level = restingAt(taker.opposite(), price);
+        if (level == null) {
+            return free;
+        }
+        long others = othersAt(level, taker.opposite(), displayed);
+        long behind = level.places().mostBehind(level.first().id(), others);
+        return Math.max(0, Math.max(0, contested == 0 ? free : Math.min(free, others - contested)) - behind);
+    }
+
+    /** The size of the desk's takers on this side that have yet to end. */
+    public long takingSize(Side taker) {
+        OwnLevels taking = levels[slot(taker, false)];
+        return taking == null ? 0 : taking.total();
+    }
+
+    /** How much of other firms' size would get ahead of a resting child for certain, if it went to the back of its level. */
+    public long queuedBehind(Own resting, long displayed) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        return level == null ? 0 : level.places().leastBehind(resting.id(), othersAt(level, resting.side(), displayed));
+    }
+
+    private boolean showsOwn(Side maker, int price) {
+        return claims == null || claims.showsOwn(maker.opposite(), price);
+    }
+
+    private long othersAt(OwnLevel level, Side maker, long displayed) {
+        long left = claims == null ? 0 : claims.left(maker.opposite(), level.price());
+        return Math.max(0, displayed - level.total() - left);
+    }
+
     /** Size that {@code owner} means to take. With a turn, orders that come later wait to see whether it does. */
     public void claim(String owner, @Nullable ClaimPriority turn, Side taker, int price, long size) {
         claims().claim(owner, turn, taker, price, size);
@@ -149,7 +216,12 @@ public final class OwnBook {
         claims().markGone(taker, price, when);
     }
 
-    /** So much then left the book: the desk took it, or it was a child of the desk's own. */
+    /** So much of a resting child then left the book. */
+    public void markLeft(Own resting, long size, Moment when) {
+        claims().markLeft(resting.side().opposite(), resting.price(), size, when);
+    }
+
+    /** The desk then took so much. */
     public void markTaken(Side taker, int price, long size, Moment when) {
         claims().markTaken(taker, price, size, when);
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.market;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.market.OwnOrders.Own;
 import java.util.Collection;
 import java.util.Collections;
@@ -19,6 +20,9 @@ public final class OwnLevel {
     private final Map<Own, Long> sizes = new LinkedHashMap<>(2);
     /** Those whose size is not 0. */
     private final NavigableSet<Sized> bySize = new TreeSet<>(LARGEST_FIRST);
+
+    /** Null until a leader needs it. */
+    private @Nullable QueuePlaces places;
 
     private long total;
     private long largest;
@@ -57,6 +61,18 @@ public final class OwnLevel {
         }
     }
 
+    /** The one that a taker meets first. */
+    Own first() {
+        return sizes.keySet().iterator().next();
+    }
+
+    QueuePlaces places() {
+        if (places == null) {
+            places = new QueuePlaces();
+        }
+        return places;
+    }
+
     long sizeOf(Own child) {
         return sizes.getOrDefault(child, 0L);
     }
@@ -75,6 +91,9 @@ public final class OwnLevel {
 
     void remove(Own child) {
         Long old = sizes.remove(child);
+        if (places != null) {
+            places.leaves(child.id());
+        }
         if (old != null) {
             resized(child, old, 0);
         }

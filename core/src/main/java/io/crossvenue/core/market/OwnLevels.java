@@ -22,6 +22,10 @@ final class OwnLevels {
         return levels.isEmpty();
     }
 
+    long total() {
+        return levels.stream().mapToLong(OwnLevel::total).sum();
+    }
+
     int boldestPrice() {
         return key(keys[0]);
     }

@@ -35,12 +35,12 @@ public final class OwnOrders {
         return book;
     }
 
-    /** For what no feed will show: a taker, or a reserved price. */
+    /** For a price that an order keeps, where it has no child. */
     public void add(Own own) {
         add(own, 0);
     }
 
-    /** The size is what may yet fill of a child that rests on a venue. */
+    /** The size is what may yet fill of the child. */
     public void add(Own own, long size) {
         on(own.venue).add(own, size);
     }

@@ -22,6 +22,9 @@ final class ModelVenue {
     /** Other firms' offers. */
     final TreeMap<Integer, Long> asks = new TreeMap<>();
 
+    /** The takers that got as far as a child of the desk's. */
+    final List<String> reachedOwn = new ArrayList<>();
+
     int tripMillis = 1;
     int feedLagMillis = 1;
     double lateShare;
@@ -101,9 +104,8 @@ final class ModelVenue {
     private void enter(VenueOrder child) {
         Entered order = new Entered(child);
         if (child.immediate()) {
-            if (entered.values().stream()
-                    .anyMatch(other -> other.state == ChildState.WORKING && other.child.price() <= child.price())) {
-                throw new AssertionError(child + " reaches a child of the desk's");
+            if (entered.values().stream().anyMatch(other -> reaches(child, other))) {
+                reachedOwn.add(child.childId());
             }
             while (order.filled < child.sizeHundredths() && !asks.isEmpty() && asks.firstKey() <= child.price()) {
                 long size = Math.min(
@@ -116,6 +118,15 @@ final class ModelVenue {
         }
         entered.put(child.childId(), order);
         report(child.childId(), 0);
+    }
+
+    /** Other firms' offers were there first, so at each price they are ahead of the desk's. */
+    private boolean reaches(VenueOrder taker, Entered resting) {
+        long ahead = asks.headMap(resting.child.price(), true).values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        return resting.state == ChildState.WORKING
+                && (resting.child.price() < taker.price() || (resting.child.price() == taker.price() && taker.sizeHundredths() > Sizes.of(ahead)));
     }
 
     private void fill(Entered order, int price, long size) {

@@ -362,10 +362,10 @@ class OwnOrdersTest {
 
     @Test
     void aLargeOrderKeepsItsPlaceInTheQueueAgainstASmallGain() {
-        shard.a.asks(5_500, 20_000);
         shard.b.asks(5_600, 100);
         shard.submit(on("A", terms(SELL, 10_000, 5_500, GTC)));
         shard.a.reports(WORKING, 0);
+        shard.a.asks(5_500, 20_000);
 
         long buy = shard.submit(terms(BUY, 10, 7_500, IOC));
 

@@ -408,7 +408,6 @@ class SharedLevelTest {
         shard.a.asks(5_000, 200);
         shard.a.feedCatchesUp();
         shard.waitMillis(5);
-        shard.a.reports(ChildState.CANCELLED, 0);
 
         assertThat(pricesOf(buy)).containsExactly(5_000);
     }

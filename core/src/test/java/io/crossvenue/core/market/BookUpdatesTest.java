@@ -92,7 +92,7 @@ class BookUpdatesTest implements Book.Watcher {
     }
 
     @Override
-    public void levelChanged(Book book, Side maker, int price, long size) {
+    public void levelChanged(Book book, Side maker, int price, long sizeBefore, long size) {
         levelChanged = true;
     }
 

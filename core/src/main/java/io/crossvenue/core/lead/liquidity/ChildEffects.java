@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.liquidity;
 
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.market.ClaimSweep;
 import io.crossvenue.core.market.Moment;
@@ -22,8 +23,12 @@ public final class ChildEffects {
 
     public void proposed(Order order, Child child) {
         liquidity.opened(order, child);
-        if (child.intent().resting()) {
-            bookOf(order, child).markUnshown(child.id(), Liquidity.ownChild(order, child), child.atRisk());
+        Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
+        if (listed != null) {
+            Own ours = Liquidity.ownChild(order, child);
+            OwnBook book = bookOf(order, child);
+            book.joinsQueue(ours, listed.side(ours.side()).sizeAt(ours.price()));
+            book.markUnshown(child.id(), ours, child.atRisk());
         }
     }
 
@@ -57,7 +62,9 @@ public final class ChildEffects {
         boolean markedAtItsEnd = after.state() == ChildState.FILLED && after.settled();
         if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
             long size = after.filled() - before.filled();
-            markLeft(bookOf(order, after), Liquidity.ownChild(order, after), size, when, false);
+            Own ours = Liquidity.ownChild(order, after);
+            markLeft(bookOf(order, after), ours, size, when, false);
+            bookOf(order, after).reached(ours);
         }
     }
 
@@ -91,12 +98,19 @@ public final class ChildEffects {
         } else {
             book.arrives(child.id(), when.venueMicros(), when.venueMicros());
         }
-        if (!ours.resting() && child.state() == ChildState.CANCELLED) {
+        if (stoppedAtOwn(child)) {
+            book.stoppedAtOwn(ours.side(), ours.price());
+        } else if (!ours.resting() && child.state() == ChildState.CANCELLED) {
             book.markGone(ours.side(), ours.price(), when);
         }
         liquidity.closed(order, child);
         liquidity.restingSizes.ended(order, child);
         sweep.childEnded(book, liquidity.feed(child.venue()));
+    }
+
+    /** Whether its venue ended a taker because it had reached one of the desk's resting children. */
+    public static boolean stoppedAtOwn(Child child) {
+        return !child.intent().resting() && child.reason().equals("self-trade");
     }
 
     /** All the fills of a taker that has ended are known, so they take the place of its claims. Its end may have come first. */
@@ -131,8 +145,7 @@ public final class ChildEffects {
      */
     private static void markLeft(OwnBook book, Own ours, long size, Moment when, boolean shown) {
         if (size > 0) {
-            book.markTaken(
-                    ours.side().opposite(), ours.price(), size, new Moment(when.venueMicros(), when.exact() && shown));
+            book.markLeft(ours, size, new Moment(when.venueMicros(), when.exact() && shown));
         }
     }
 

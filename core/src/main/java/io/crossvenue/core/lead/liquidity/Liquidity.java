@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 public final class Liquidity {
-    /** A broken feed is expected back for this long after its last batch. */
-    private static final long FEED_EXPECTED_MICROS = 2_000_000;
-
     public final RestingSizes restingSizes = new RestingSizes(this);
     public final VenueQueues queues = new VenueQueues();
 
@@ -53,7 +50,7 @@ public final class Liquidity {
     private final RulesCache statedRules = new RulesCache();
     private final Map<String, OwnOrders> own = new HashMap<>();
     private @Nullable OwnBook[] ownByBook = new OwnBook[0];
-    private long turns;
+    private long priorities;
 
     public Liquidity(
             Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
@@ -132,7 +129,8 @@ public final class Liquidity {
         return unseen ? best : Long.MAX_VALUE;
     }
 
-    private boolean mayTrade(Book book) {
+    /** Whether neither the desk nor the venue has stopped trading there. */
+    public boolean mayTrade(Book book) {
         return proposals.ledger().mayRouteTo(book.venue()) && !book.feed().halted();
     }
 
@@ -200,46 +198,13 @@ public final class Liquidity {
                 && gateway(book).expected();
     }
 
-    /**
-     * Whether an order that may wait this long plans on the book's size. It does not if the older orders that wait there
-     * need all of the venue's messages in that time. Quotes and orders both go by it.
-     */
-    public boolean counts(Book book, Terms terms, long order, long waitNs) {
-        return ready(book)
-                || (expected(book)
-                        && gateway(book).worthWaiting(waitNs)
-                        && (gateway(book).sureToHaveRoom() || othersCanWait(book, terms, waitNs))
-                        && queues.ahead(book.venue(), order) < gateway(book).messagesPerSec() * waitNs / 1e9);
-    }
-
-    /** Whether, after this wait, each other venue that has an offer for the order could still serve all the orders that wait. */
-    private boolean othersCanWait(Book awaited, Terms terms, long waitNs) {
-        Predicate<Book> pressed = book -> !book.equals(awaited)
-                && (ready(book) || (expected(book) && gateway(book).outOfMessages()))
-                && showsWithinLimit(book, terms)
-                && servingNs(book, terms) >= waitNs
-                && offerBehindOwn(book, terms, terms.size(), null) != null;
-        return waitNs > 0 && books(awaited.contract(), terms).stream().noneMatch(pressed);
-    }
-
-    /**
-     * Half of the time that an order keeps for its last rounds counts towards the trip. With a colleague in the way, it
-     * needs two trips for the cancel, and may spend only half of its time on that.
-     */
-    private long servingNs(Book book, Terms terms) {
-        long tripNs = gateway(book).timing().usualRoundTripNs();
-        long keptNs = OrderWork.lastRoundsNs(terms);
-        long neededNs = own(book).meets(terms.yesSide(), terms.yesLimit()) ? 4 * tripNs - keptNs : tripNs - keptNs / 2;
-        return gateway(book).sendingNs(queues.waiting.size()) + Math.max(0, neededNs);
-    }
-
-    /** A turn after every one so far. */
-    public ClaimPriority turn(Order order) {
-        return new ClaimPriority(order.number(), ++turns, false);
+    /** A priority behind every one so far. */
+    public ClaimPriority priority(Order order) {
+        return new ClaimPriority(order.number(), ++priorities, false);
     }
 
     /** The same for the order's next child on the book. It is a retry if the last one there failed, or is overdue. */
-    public ClaimPriority turnOfChild(Order order, Book book) {
+    public ClaimPriority priorityOfChild(Order order, Book book) {
         List<Child> children = order.children();
         int last = children.size() - 1;
         while (last >= 0 && !children.get(last).venue().equals(book.venue())) {
@@ -253,94 +218,7 @@ public final class Liquidity {
                                 > 2 * gateway(book).timing().usualRoundTripNs();
                     case WORKING, FILLED, CANCELLED -> false;
                 };
-        return new ClaimPriority(order.number(), ++turns, retry);
-    }
-
-    /**
-     * The offers of the books that pass the test, each up to the size wanted, and short of the desk's own orders.
-     *
-     * @param doubting if given, they include the size that is in doubt for this turn
-     */
-    public List<Offer> offers(
-            String contract, Terms terms, long wanted, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
-        List<Offer> offers = new ArrayList<>();
-        int ready = 0;
-        for (Book book : books(contract, terms)) {
-            Offer offer = showsWithinLimit(book, terms) && usable.test(book)
-                    ? offer(book, terms, wanted, own(book).takingReach(terms.yesSide()), doubting)
-                    : null;
-            if (offer != null) {
-                // A tie goes to the earlier offer, and is no reason to wait for a venue.
-                offers.add(ready(book) ? ready++ : offers.size(), offer);
-            }
-        }
-        return offers;
-    }
-
-    /** What the books whose feeds have just broken had for the order, behind the desk's own orders too. It is all in doubt. */
-    public List<Offer> staleOffers(Order order, long wanted, long waitNs) {
-        Terms terms = order.terms();
-        Side taker = terms.yesSide();
-        List<Offer> offers = new ArrayList<>(0);
-        for (Book book : books(order)) {
-            Offer offer = justBroke(book) && !terms.options().postOnly() && othersCanWait(book, terms, waitNs)
-                    ? Offer.of(
-                            book,
-                            book.staleSide(taker.opposite()),
-                            rules(book),
-                            terms,
-                            wanted,
-                            anyPrice(taker),
-                            (price, shown) -> own(book).freeSize(taker, price, shown))
-                    : null;
-            if (offer != null) {
-                offers.add(offer);
-            }
-        }
-        return offers;
-    }
-
-    /** A book that has begun to fill again counts by what it shows. */
-    private boolean justBroke(Book book) {
-        return book.stale()
-                && book.state() == Book.State.AWAITED
-                && mayTrade(book)
-                && gateway(book).loggedOn()
-                && gateway(book).firstArrivalMicros() - book.staleSinceMicros() < FEED_EXPECTED_MICROS;
-    }
-
-    /** Other firms' free size on one book, as if none of the desk's own orders were in its way. */
-    public @Nullable Offer offerBehindOwn(Book book, Terms terms, long wanted, @Nullable ClaimPriority doubting) {
-        return offer(book, terms, wanted, anyPrice(terms.yesSide()), doubting);
-    }
-
-    /** Whether the order could use size that others hold while they wait, for the venue or for colleagues to step aside. */
-    public boolean heldByOthers(Book book, Order order) {
-        Terms terms = order.terms();
-        Side taker = terms.yesSide();
-        OwnBook ours = own(book);
-        Offer.FreeSize released = (price, shown) -> ours.freeSizeOnceReleased(taker, price, shown);
-        return ours.hasClaims(taker)
-                && Offer.of(book, rules(book), terms, order.free(), anyPrice(taker), released) != null;
-    }
-
-    private static int anyPrice(Side taker) {
-        return taker == Side.BUY ? Dollars.ONE : 0;
-    }
-
-    private @Nullable Offer offer(Book book, Terms terms, long wanted, int reach, @Nullable ClaimPriority doubting) {
-        Side taker = terms.yesSide();
-        OwnBook ours = own(book);
-        ours.expireClaims(book.feed());
-        if (terms.options().postOnly()) {
-            return null;
-        }
-        return Offer.of(book, rules(book), terms, wanted, reach, (price, shown) -> {
-            long free = ours.freeSize(taker, price, shown);
-            return doubting == null || free >= Math.min(shown, wanted)
-                    ? free
-                    : ours.freeSizeAtMost(doubting, taker, price, shown, book.feed());
-        });
+        return new ClaimPriority(order.number(), ++priorities, retry);
     }
 
     /** Whether the best price, even if it is the desk's own, may be within the limit. If not, the book has no offer. */
@@ -396,17 +274,6 @@ public final class Liquidity {
         return false;
     }
 
-    /** If not, none of the size within the order's limit is in doubt. */
-    public boolean mayHaveDoubts(Order order) {
-        for (Book book : books(order)) {
-            if (justBroke(book)
-                    || (own(book).mayHaveDoubts(order.terms().yesSide()) && showsWithinLimit(book, order.terms()))) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     /** The boldest price, up to that price of YES, at which a child of this size is safe for the limit; else 0. */
     public int boldestPrice(Terms terms, Book book, int reach, boolean resting, long size) {
         Side side = terms.yesSide();
@@ -415,24 +282,29 @@ public final class Liquidity {
                 .boldestPrice(Outcome.YES.price(from, terms.outcome()), resting, size);
     }
 
-    /**
-     * Sets the size aside for a child, or for a parent that will send one as soon as it can.
-     *
-     * @param turn given if later orders should wait to see whether it is really taken
-     */
-    public void claim(String owner, @Nullable ClaimPriority turn, Order order, Offer taken) {
+    /** Claims size that the owner is about to take. Orders with a later priority wait to see whether it really does. */
+    public void reserve(String owner, ClaimPriority priority, Order order, Offer taken) {
+        claim(owner, priority, order, taken);
+    }
+
+    /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */
+    public void holdWhileWaiting(String owner, Order order, Offer leg) {
+        claim(owner, null, order, leg);
+    }
+
+    private void claim(String owner, @Nullable ClaimPriority priority, Order order, Offer taken) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
             for (Level level : taken.levels()) {
                 int price = terms.outcome().price(level.price(), Outcome.YES);
-                own(taken.book()).claim(owner, turn, terms.yesSide(), price, level.size());
+                own(taken.book()).claim(owner, priority, terms.yesSide(), price, level.size());
             }
         }
     }
 
     public void opened(Order order, Child child) {
         Own ours = ownChild(order, child);
-        own(order.key().contract()).add(ours, ours.resting() ? child.atRisk() : 0);
+        own(order.key().contract()).add(ours, child.atRisk());
         if (ours.resting()) {
             restingSizes.opened(order, child);
             for (Book book : books(order.key().contract())) {

@@ -36,7 +36,7 @@ public final class VenueQueues {
     }
 
     /** How many older orders wait for the venue. */
-    int ahead(String venue, long order) {
+    public int ahead(String venue, long order) {
         int found = Collections.binarySearch(queues.getOrDefault(venue, List.of()), order);
         return found < 0 ? -found - 1 : found;
     }

@@ -1,5 +1,9 @@
 package io.crossvenue.core.lead.resting;
 
+import java.util.function.Predicate;
+import io.crossvenue.core.lead.routing.Taker;
+import io.crossvenue.core.lead.routing.Colleagues;
+import io.crossvenue.core.lead.routing.Offers;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
@@ -7,7 +11,6 @@ import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.OrderScheduler;
 import io.crossvenue.core.lead.routing.OrderWork;
-import io.crossvenue.core.lead.routing.SteppingAside;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
@@ -53,7 +56,8 @@ public final class ChildRecalls {
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
     private final HeldBackOrders heldBack;
-    private final SteppingAside aside;
+    private final Offers offers;
+    private final Colleagues colleagues;
     private final Time time;
     private final Consumer<RoutingEvent> events;
 
@@ -78,7 +82,8 @@ public final class ChildRecalls {
             RestingPlacement resting,
             ReservedPrices reserved,
             HeldBackOrders heldBack,
-            SteppingAside aside,
+            Offers offers,
+ Colleagues colleagues,
             Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
@@ -87,7 +92,8 @@ public final class ChildRecalls {
         this.resting = resting;
         this.reserved = reserved;
         this.heldBack = heldBack;
-        this.aside = aside;
+        this.offers = offers;
+ this.colleagues = colleagues;
         this.time = time;
         this.events = events;
     }
@@ -234,7 +240,7 @@ public final class ChildRecalls {
             return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
         } else if (order.free() > 0) {
             return Review.HAS_FREE_SIZE;
-        } else if (!noneComingBack(order) || scheduler.pausesTaking(order, scheduler.workOf(order))) {
+        } else if (!noneComingBack(order)) {
             return Review.NOT_ASKED;
         }
         return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
@@ -292,7 +298,7 @@ public final class ChildRecalls {
         for (Book book : liquidity.books(order)) {
             if (liquidity.showsWithinLimit(book, terms)
                     && liquidity.ready(book)
-                    && liquidity.offerBehindOwn(book, terms, terms.size(), null) != null) {
+                    && offers.hasAny(book, terms)) {
                 return true;
             }
         }
@@ -307,18 +313,13 @@ public final class ChildRecalls {
                     || !reachable(order, child)) {
                 continue;
             }
-            SteppingAside.Choice choice = aside.choose(
-                    order,
-                    work,
-                    child.atRisk(),
-                    book -> !reaches(order, child, book)
-                            && scheduler.usable(order, work, book)
-                            && scheduler.counts(order, work, book),
-                    null);
-            List<Offer> offers = choice.offers().stream()
-                    .map(offer -> inAllRounds(offer, order.terms(), child.atRisk()))
+            Taker taker = scheduler.taker(order, work, child.atRisk());
+            Predicate<Book> usable = book ->
+                    !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
+            List<Offer> offered = colleagues.choose(taker, usable, null).offers().stream()
+                    .map(offer -> offers.inAllRounds(taker, offer))
                     .toList();
-            List<Offer> legs = Planner.split(offers, order.terms().side(), child.atRisk());
+            List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
             if (worthMoving(order, work, child, legs)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
@@ -326,22 +327,13 @@ public final class ChildRecalls {
                 long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
                 work.movingUntilNs = time.nowNs() + claimNs;
                 scheduler.later(order, work, claimNs);
-                ClaimPriority turn = liquidity.turn(order);
-                legs.forEach(leg -> liquidity.claim(order.id(), turn, order, leg));
+                ClaimPriority priority = liquidity.priority(order);
+                legs.forEach(leg -> liquidity.reserve(order.id(), priority, order, leg));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
             }
         }
         return false;
-    }
-
-    /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
-    private Offer inAllRounds(Offer offer, Terms terms, long wanted) {
-        Side taker = terms.yesSide();
-        OwnBook ours = liquidity.own(offer.book());
-        int reach =
-                ours.meets(taker, offer.childYesPrice(terms)) ? offer.childYesPrice(terms) : ours.takingReach(taker);
-        return offer.inAllRounds(terms, wanted, reach, (price, shown) -> ours.freeSize(taker, price, shown));
     }
 
     /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */

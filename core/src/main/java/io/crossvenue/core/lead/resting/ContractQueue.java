@@ -174,12 +174,16 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     @Override
-    public void levelChanged(Book book, Side maker, int price, long size) {
+    public void levelChanged(Book book, Side maker, int price, long sizeBefore, long size) {
         OwnBook ours = context.liquidity.own(book);
         OwnLevel level = ours.restingAt(maker, price);
         if (level == null) {
             book.watchLevels(maker, ours.restingPriceBits(maker));
-        } else if (level.total() > size) {
+            return;
+        }
+        ours.expireClaims(book.feed());
+        ours.queueShowed(maker, price, sizeBefore);
+        if (level.total() > size) {
             level.eachOver(size, context.liquidity.gateway(book)::suspect);
         }
     }

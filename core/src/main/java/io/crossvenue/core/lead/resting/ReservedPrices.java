@@ -116,19 +116,18 @@ public final class ReservedPrices {
         }
     }
 
-    /** Whether the order has just left a place that one of the desk's takers has yet to pass. */
-    public boolean standsAside(Order order, OrderWork work) {
+    /** If the order has just left a place that one of the desk's takers has yet to pass, how long it waits for that; else 0. */
+    public long standsAsideNs(Order order, OrderWork work) {
         Own reserved = work.reserved;
-        return reserved != null
-                && time.nowNs() - work.leftNs <= ASIDE_NS
-                && takerInTheWay(order, work.reservedVenue, reserved);
+        return reserved != null && takerInTheWay(order, work.reservedVenue, reserved)
+                ? Math.max(0, work.leftNs + ASIDE_NS + 1 - time.nowNs())
+                : 0;
     }
 
-    /** Has an order that {@link #standsAside} looked at again when a taker has passed, or when it has waited enough. */
+    /** Has an order that stands aside looked at again when a taker has passed. */
     public void awaitTakers(Order order, OrderWork work) {
         waiting.computeIfAbsent(new Takers(order.key().contract(), work.reservedVenue), first -> new LinkedHashSet<>())
                 .add(order.number());
-        scheduler.later(order, work, work.leftNs + ASIDE_NS + 1 - time.nowNs());
     }
 
     /** A child that takes has ended, or a leg has stopped keeping its way clear. */

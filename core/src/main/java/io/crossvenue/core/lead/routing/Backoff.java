@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Slows one order down while venues keep failing its children, or the size that it goes for keeps vanishing. A venue that has failed too often is suspect, and the
+ * Slows one order down while venues keep failing its children. A venue that has failed too often is suspect, and the
  * order then sends one child at a time to its suspect venues, in turn and at growing intervals, until one is taken.
  */
 final class Backoff {
@@ -24,12 +24,6 @@ final class Backoff {
     /** Longer than a round of {@link RestingOrders}, so that the venue that failed longest ago is asked first. */
     private static final long TURN_NS = 300 * Time.MILLIS;
 
-    /** After this many takers in a row have found nothing, each further one adds to a pause before the next. */
-    private static final int MISSES_AT_FULL_PACE = 20;
-
-    private static final long PAUSE_PER_MISS_NS = 20 * Time.MILLIS;
-    private static final long PAUSE_MAX_NS = 1_000 * Time.MILLIS;
-
     /** Failures in a row on each venue, the venue that failed longest ago first. */
     private final Map<String, Integer> failures = new LinkedHashMap<>(0);
 
@@ -39,8 +33,6 @@ final class Backoff {
     private int inARow;
     private int tries;
     private long lastNs;
-    private int misses;
-    private long missedNs;
 
     void failed(String venue, long nowNs) {
         Integer before = failures.remove(venue);
@@ -61,21 +53,6 @@ final class Backoff {
         failures.remove(venue);
         inARow = 0;
         tries = failures.isEmpty() ? 0 : tries;
-    }
-
-    void missed(long nowNs) {
-        misses++;
-        missedNs = nowNs;
-    }
-
-    void filled() {
-        misses = 0;
-    }
-
-    /** Whether the order has chased so much size that was gone that it takes none for now. */
-    boolean pausesTaking(long nowNs) {
-        return misses > MISSES_AT_FULL_PACE
-                && nowNs - missedNs < Math.min(PAUSE_MAX_NS, (misses - MISSES_AT_FULL_PACE) * PAUSE_PER_MISS_NS);
     }
 
     void sending(String venue, long nowNs) {

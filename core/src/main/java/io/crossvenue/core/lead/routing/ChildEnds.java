@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the lessons from the way that a child ended: for the book, for its listing's terms, and for its order. */
 public final class ChildEnds {
-    private static final String SELF_TRADE = "self-trade";
     private static final String INVALID = "invalid";
     /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
     private static final long SHORT_LIFE_MICROS = 1_000_000;
@@ -61,7 +60,7 @@ public final class ChildEnds {
             reserved.takerPassed(order.key().contract(), child.venue());
         }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
-        if (child.reason().equals(SELF_TRADE) && !child.intent().resting()) {
+        if (ChildEffects.stoppedAtOwn(child)) {
             aside.cancelledTheNewOrder(child.venue());
         } else if (child.reason().equals(INVALID)) {
             learnTerms(order, child, liquidity.bookOf(order, child));
@@ -89,13 +88,16 @@ public final class ChildEnds {
         if (order.stop() != null) {
             return;
         }
+        boolean fellShort = !child.intent().resting() && child.state() == ChildState.CANCELLED;
         if (child.filled() > 0) {
-            work.backoff.filled();
-        } else if (!child.intent().resting() && child.state() == ChildState.CANCELLED) {
-            work.backoff.missed(time.nowNs());
+            work.misses.filled(child.venue());
+        } else if (fellShort) {
+            long cost = order.terms().yesSide().cost(Liquidity.ownChild(order, child).price());
+            work.misses.missed(child.venue(), cost, time.nowNs());
         }
-        if (!child.intent().resting() && child.state() == ChildState.CANCELLED) {
-            work.turn = null; // A later child may have overtaken this one, and left the size that it had claimed.
+        if (fellShort) {
+            // A later child may have overtaken this one, and left the size that it had claimed.
+            work.waiting.priority = null;
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;

@@ -18,9 +18,15 @@ public final class ChildPlanner {
     /**
      * @param legs those that are best however the doubts turn out
      * @param doubtful how much of the order may yet get size that is in doubt
-     * @param fallback what that share would take if none of it were there
+     * @param hoped what that share would take if all of it were there
+     * @param fallback and if none of it were
      */
-    record Round(List<Offer> legs, long doubtful, List<Offer> fallback) {}
+    record Round(List<Offer> legs, long doubtful, List<Offer> hoped, List<Offer> fallback) {
+        /** A round in which nothing waits for a doubt. */
+        static Round of(List<Offer> legs) {
+            return new Round(legs, 0, List.of(), List.of());
+        }
+    }
 
     public ChildPlanner(Tactics tactics) {
         this.tactics = tactics;
@@ -76,12 +82,12 @@ public final class ChildPlanner {
         List<Offer> sure = split(offers, terms, size);
         List<Offer> hoped = atMost.isEmpty() ? atMost : split(atMost, terms, size);
         if (hoped.isEmpty() || !better(hoped, sure, terms)) {
-            return new Round(sure, 0, List.of());
+            return Round.of(sure);
         }
         List<Offer> legs = Planner.split(sure, terms.side(), Planner.sharedSize(sure, hoped)).stream()
                 .filter(leg -> !tooSmall(leg))
                 .toList();
-        return new Round(legs, Offer.size(hoped) - Offer.size(legs), Planner.without(sure, legs));
+        return new Round(legs, Offer.size(hoped) - Offer.size(legs), Planner.without(hoped, legs), Planner.without(sure, legs));
     }
 
     private static boolean better(List<Offer> legs, List<Offer> than, Terms terms) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -24,32 +25,34 @@ import java.util.function.Predicate;
 public final class MarketSurvey {
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final SteppingAside aside;
+    private final Colleagues colleagues;
     private final ChildPlanner planner;
     private final UnusedSize unused;
+    private final Time time;
 
-    MarketSurvey(Proposals proposals, Liquidity liquidity, SteppingAside aside, ChildPlanner planner) {
+    MarketSurvey(Proposals proposals, Liquidity liquidity, Offers offers, Colleagues colleagues, ChildPlanner planner, Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
-        this.aside = aside;
+        this.colleagues = colleagues;
+ this.time = time;
         this.planner = planner;
-        unused = new UnusedSize(proposals, liquidity);
+        unused = new UnusedSize(proposals, liquidity, offers);
     }
 
     public Quote quote(String contract, Terms terms) {
-        SteppingAside.Choice choice = choose(contract, terms);
+        Colleagues.Choice choice = choose(contract, terms);
         List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
         List<Saving.Part> parts = legs.stream()
                 .flatMap(leg -> leg.levels().stream().map(level -> new Offer(leg.book(), leg.rules(), List.of(level))))
                 .map(level -> new Saving.Part(level.size(), level.priced(terms).surplusMicros()))
                 .toList();
-        Arrival arrival = arrival(contract, terms, choice);
+        Arrival arrival = arrival(choice);
         return new Quote(
                 legs.stream().map(leg -> leg.priced(terms)).toList(), arrival, Saving.of(parts, arrival, terms));
     }
 
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
-    Stop shortfall(Order order, SteppingAside.Choice choice, Predicate<Book> usable) {
+    Stop shortfall(Order order, Colleagues.Choice choice) {
         List<Book> chosen = liquidity.books(order);
         if (chosen.stream()
                 .noneMatch(book -> liquidity.ready(book)
@@ -58,8 +61,7 @@ public final class MarketSurvey {
                     ? Stop.VENUES_HALTED
                     : Stop.NO_VENUE;
         }
-        Terms terms = order.terms();
-        return PassedOver.shortfall(unused.levels(order.key().contract(), terms, List.of(), choice, usable));
+        return PassedOver.shortfall(unused.levels(choice, List.of()));
     }
 
     public ListingState state(Book book) {
@@ -67,15 +69,15 @@ public final class MarketSurvey {
         return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
     }
 
-    /** What a new order with these terms could take, among the books that are {@link #inReach in reach}. */
-    public SteppingAside.Choice choose(String contract, Terms terms) {
-        long waitNs = OrderWork.waitForNs(terms, proposals.atMicros());
-        return aside.choose(contract, terms, terms.size(), book -> inReach(book, terms), book -> waitNs, null);
+    /** What a new order with these terms could take. */
+    public Colleagues.Choice choose(String contract, Terms terms) {
+        return colleagues.choose(Taker.arriving(contract, terms, proposals.atMicros(), time.nowNs()), null);
     }
 
-    public Arrival arrival(String contract, Terms terms, SteppingAside.Choice choice) {
+    public Arrival arrival(Colleagues.Choice choice) {
+        Terms terms = choice.taker().terms();
         List<Level> seen = new ArrayList<>();
-        for (Book book : liquidity.books(contract)) {
+        for (Book book : liquidity.books(choice.taker().contract())) {
             Level top = liquidity.othersBest(book, terms.outcome(), terms.side(), price -> true);
             if (top != null) {
                 seen.add(top);
@@ -83,7 +85,7 @@ public final class MarketSurvey {
         }
         seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
         List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
-        List<PassedOver> passedOver = unused.levels(contract, terms, legs, choice, book -> inReach(book, terms));
+        List<PassedOver> passedOver = unused.levels(choice, legs);
         Offer best = choice.offers().stream()
                 .max(Comparator.<Offer>comparingLong(Offer::size)
                         .thenComparingLong(offer -> offer.priced(terms).surplusMicros()))
@@ -94,10 +96,5 @@ public final class MarketSurvey {
         seen.addAll(best.levels().subList(0, Math.min(best.levels().size() - 1, Arrival.BEST_VENUE_LEVELS_MAX)));
         return new Arrival(
                 seen, best.venue(), best.size(), best.priced(terms).surplusMicros(), passedOver, choice.savingMicros());
-    }
-
-    boolean inReach(Book book, Terms terms) {
-        return liquidity.counts(book, terms, VenueQueues.NEWEST, OrderWork.waitForNs(terms, proposals.atMicros()))
-                && liquidity.gateway(book).expiry().mayTake(terms, OrderWork.firstRoundNs(terms));
     }
 }

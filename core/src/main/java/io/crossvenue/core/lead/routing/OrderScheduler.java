@@ -33,13 +33,13 @@ public final class OrderScheduler {
     public OrderWork workOf(Order open) {
         return works.computeIfAbsent(open.number(), number -> {
             long nowMicros = proposals.atMicros();
-            return new OrderWork(open, nowMicros, nowMicros, time.nowNs());
+            return OrderWork.of(open, nowMicros, nowMicros, time.nowNs());
         });
     }
 
     /** While the clocks disagree, the faster one gives the age of an earlier leader's order, as it does its expiry. */
     public void inherit(Order immediate) {
-        works.put(immediate.number(), new OrderWork(immediate, time.wallMicros(), time.latestMicros(), time.nowNs()));
+        works.put(immediate.number(), OrderWork.of(immediate, time.wallMicros(), time.latestMicros(), time.nowNs()));
     }
 
     @Nullable
@@ -49,43 +49,17 @@ public final class OrderScheduler {
 
     /** Whether the order may send a child to this book now. */
     public boolean usable(Order order, OrderWork work, Book book) {
-        return liquidity.ready(book) && welcome(order, work, book) && !work.waitsAt(book.venue());
+        return liquidity.ready(book) && welcome(order, work, book) && !work.waiting.blockedAt(book.venue());
     }
 
-    /** Whether the book's size counts in the order's split: it is usable, or the order has time to wait until it is. */
-    public boolean counts(Order order, OrderWork work, Book book) {
-        return liquidity.counts(book, order.terms(), order.number(), work.waitLeftNs(order, time))
-                && mayTake(order, work, book);
+    /** So much of the order, as a plan sees it now. */
+    public Taker taker(Order order, OrderWork work, long size) {
+        return new Taker(
+                order.key().contract(), order.terms(), size, order, work, work.time(order, time), time.nowNs());
     }
 
-    /**
-     * Whether a venue that should soon take children again has size for the order, however many others wait for it, or
-     * another order holds size that it may yet give up, or a feed that had size has just broken.
-     */
-    boolean hasSizeToAwait(Order order, OrderWork work) {
-        Predicate<Book> awaited = book -> liquidity.expected(book)
-                && mayTake(order, work, book)
-                && liquidity.offerBehindOwn(book, order.terms(), order.free(), null) != null;
-        Predicate<Book> held = book -> liquidity.heldByOthers(book, order)
-                && (liquidity.ready(book) || liquidity.expected(book))
-                && mayTake(order, work, book);
-        return liquidity.books(order).stream().anyMatch(awaited.or(held))
-                || !liquidity.staleOffers(order, order.free(), Long.MAX_VALUE).isEmpty();
-    }
-
-    private boolean mayTake(Order order, OrderWork work, Book book) {
-        Terms terms = order.terms();
-        return welcome(order, work, book)
-                && !pausesTaking(order, work)
-                && liquidity.gateway(book).expiry().mayTake(terms, work.sendForNs(terms, time.nowNs()));
-    }
-
-    /** An order that does not wait for size is soon over in any case. */
-    public boolean pausesTaking(Order order, OrderWork work) {
-        return OrderWork.patient(order.terms()) && work.backoff.pausesTaking(time.nowNs());
-    }
-
-    private boolean welcome(Order order, OrderWork work, Book book) {
+    /** Whether the order's own past on that venue lets it send another child there. */
+    boolean welcome(Order order, OrderWork work, Book book) {
         String venue = book.venue();
         return tactics.mayUse(order, venue)
                 && (OrderWork.patient(order.terms())

@@ -21,7 +21,6 @@ import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -39,18 +38,10 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what an order does next: take, rest, fetch its size back, wait or stop. It may be asked at any time. */
+/** Decides for one order at a time: it ends what must end, has the rest planned, and carries the plan out. It may be asked at any time. */
 public final class Routing {
-    /** A remainder with nothing to take waits a millisecond for this much size, to see what our children left. */
-    private static final long SIZE_PER_MILLISECOND = Sizes.of(50);
-
-    private static final long SECOND_LOOK_MILLIS_MAX = 300;
-
-    /** A remainder does not rest while children this young may still add to it. */
-    private static final long TAKER_AGE_MICROS = 100_000;
-
-    /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
-    private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
+    /** How soon an order is looked at again if the desk is behind, or its child would have had no time. */
+    private static final long RETRY_NS = 100 * Time.MILLIS;
 
     public final MarketSurvey survey;
     public final ChildRecalls recalls;
@@ -60,12 +51,11 @@ public final class Routing {
     private final Proposals proposals;
     private final Liquidity liquidity;
     public final OrderScheduler scheduler;
-    private final RestingPlacement resting;
     private final ReservedPrices reserved;
     private final Holds holds;
     private final ChildAllowance allowance;
-    private final ChildPlanner childPlanner;
-    private final WaitingShares shares;
+    private final OrderPlanner planner;
+    private final Waits waits;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -87,35 +77,37 @@ public final class Routing {
         events = listener::count;
         deskCaughtUp = listener::deskCaughtUp;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
-        resting = new RestingPlacement(liquidity, proposals);
+        RestingPlacement resting = new RestingPlacement(liquidity, proposals);
         reserved = new ReservedPrices(liquidity, scheduler, time);
         holds = new Holds(proposals, liquidity, time);
         allowance = new ChildAllowance(proposals, tactics, events);
-        childPlanner = new ChildPlanner(tactics);
+        ChildPlanner splitter = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
-        shares = new WaitingShares(liquidity, scheduler, time);
-        aside = new SteppingAside(proposals, liquidity, resting, reserved, time, events, again);
-        survey = new MarketSurvey(proposals, liquidity, aside, childPlanner);
+        waits = new Waits(liquidity, scheduler, reserved, time, events);
+        aside = new SteppingAside(proposals, liquidity, scheduler, events);
+        Offers offers = new Offers(liquidity, scheduler);
+        Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
+        survey = new MarketSurvey(proposals, liquidity, offers, colleagues, splitter, time);
         recalls = new ChildRecalls(
                 proposals,
                 liquidity,
                 scheduler,
                 resting,
                 reserved,
-                new HeldBackOrders(liquidity, time, decisions.reviews),
-                aside,
+                new HeldBackOrders(liquidity, time, decisions.reviews), offers, colleagues,
                 time,
                 events);
+        planner = new OrderPlanner(proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
     public int waiting() {
-        return shares.waiting();
+        return waits.count();
     }
 
     /** Decides for an order that has just been submitted, which always gets one round. */
-    public void arrive(long number, SteppingAside.Choice surveyed) {
+    public void arrive(long number, Colleagues.Choice surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         work.arrival = surveyed;
         decide(number);
@@ -172,156 +164,96 @@ public final class Routing {
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
             allowance.renew(order);
-            shares.suspend(order, work);
-            tend(proposals.order(number), work);
-            shares.endUnlessRenewed(work);
+            waits.renew(order, work, tend(proposals.order(number), work));
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {
-            shares.suspend(order, finished);
-            shares.endUnlessRenewed(finished);
-            aside.endWaits(order, finished, true);
+            waits.lift(order, finished.waiting, true);
+            waits.renew(order, finished, List.of());
             recalls.finished(order, finished);
             reserved.release(order, finished);
         }
     }
 
-    private void tend(Order order, OrderWork work) {
+    /** Returns the waits of the order's plan, if it has one. */
+    private List<Step.Wait> tend(Order order, OrderWork work) {
         markUnanswered(order, work);
         boolean routes = order.stop() == null
                 && order.amending() == null
                 && order.hold() != Hold.CLOCKS_DISAGREE
                 && order.free() > 0;
-        boolean inTime = work.arrival != null || work.timeLeftNs(order.terms(), time.nowNs()) > 0;
-        aside.endWaits(order, work, !routes || !inTime);
+        long leftNs = work.time(order, time).leftNs();
+        boolean inTime = work.arrival != null || leftNs > 0;
+        waits.lift(order, work.waiting, !routes || !inTime);
         if (!order.terms().immediate()) {
             recalls.tend(order, work);
             holds.followHalts(order);
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
-            awaitLists(order, work);
+            awaitLists(order, work, leftNs);
         } else if (routes && inTime && !deskCaughtUp.getAsBoolean()) {
-            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
+            scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
-            route(proposals.order(order.number()), work);
+            return route(proposals.order(order.number()), work);
         } else if (routes && !hasOpenChild(order)) {
             stop(order, Stop.TIME_UP);
         } else if (order.hold() != null && !hasPendingChild(order)) {
             holds.release(order, work);
         }
+        return List.of();
     }
 
-    private void route(Order order, OrderWork work) {
+    private List<Step.Wait> route(Order order, OrderWork work) {
         recalls.endMove(order, work);
-        Terms terms = order.terms();
-        long wanted = order.free() - work.waitingSize();
-        if (wanted <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
-            return;
+        long size = order.free() - work.waiting.blockedSize();
+        if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
+            return List.of();
         }
         if (order.atChildCap()) {
-            if (terms.immediate()) {
+            if (order.terms().immediate()) {
                 stop(order, Stop.CHILD_CAP);
             } else {
                 holds.capped(order, work);
             }
-            return;
-        }
-        Predicate<Book> counts = book -> scheduler.counts(order, work, book);
-        SteppingAside.Choice surveyed = work.arrival;
-        SteppingAside.Choice choice = surveyed != null && asSurveyed(order, counts)
-                ? surveyed
-                : aside.choose(order, work, wanted, counts, null);
-        ChildPlanner.Round round =
-                childPlanner.round(choice.offers(), atMost(order, work, wanted, counts), terms, wanted);
-        long awaited = take(order, work, round.legs(), choice);
-        if (round.doubtful() > 0) {
-            shares.awaitDoubts(order, work, round.fallback());
-        }
-        if (awaited < Offer.size(round.legs()) || !work.waits.isEmpty()) {
-            return;
-        }
-        awaited += round.doubtful();
-        if (awaited > 0 && (terms.immediate() || awaited == wanted || shares.young(work, TAKER_AGE_MICROS * 1_000))) {
-            return;
-        } else if (terms.immediate()) {
-            giveUpOrWait(order, work, () -> survey.shortfall(order, choice, counts));
-        } else if (hasChild(order, this::youngTaker)) {
-            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
-        } else if (recalls.regrouping(order, work)) {
-            scheduler.later(order, work, ChildRecalls.REGROUP_MICROS * 1_000);
-        } else if (reserved.standsAside(order, work)) {
-            reserved.awaitTakers(order, work);
-        } else {
-            rest(order, work, wanted - awaited);
-        }
-    }
-
-    /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
-    private List<Offer> atMost(Order order, OrderWork work, long wanted, Predicate<Book> counts) {
-        ClaimPriority turn = shares.doubting(order, work);
-        if (turn == null) {
             return List.of();
         }
-        List<Offer> offers =
-                new ArrayList<>(aside.choose(order, work, wanted, counts, turn).offers());
-        offers.addAll(liquidity.staleOffers(order, wanted, work.waitLeftNs(order, time)));
-        return offers;
+        if (work.waiting.priority == null) {
+            work.waiting.priority = liquidity.priority(order);
+        }
+        return carryOut(order, work, planner.plan(order, scheduler.taker(order, work, size)));
     }
 
-    /** Whether a new order may use just those books that its survey counted. */
-    private boolean asSurveyed(Order order, Predicate<Book> usable) {
-        for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, order.terms())
-                    && usable.test(book) != survey.inReach(book, order.terms())) {
-                return false;
+    /** Returns the waits that are left to begin. */
+    private List<Step.Wait> carryOut(Order order, OrderWork work, List<Step> plan) {
+        List<Step.Wait> waiting = new ArrayList<>(0);
+        for (Step step : plan) {
+            if (step instanceof Step.Take take) {
+                take(order, work, take.leg());
+            } else if (step instanceof Step.Rest rest) {
+                rest(order, work, rest);
+            } else if (step instanceof Step.Recall recall) {
+                Step.Wait wait = recall.then();
+                aside.ask(order, recall, wait == null ? null : waits.block(order, work, wait));
+            } else if (step instanceof Step.Wait wait) {
+                waiting.add(wait);
+            } else if (step instanceof Step.Unplaced unplaced) {
+                holds.unplaced(order, work, unplaced.why());
+            } else {
+                stop(order, ((Step.End) step).why());
             }
         }
-        return true;
+        return waiting;
     }
 
-    /** Returns the size of the legs that wait for their venues. */
-    private long take(Order order, OrderWork work, List<Offer> legs, SteppingAside.Choice choice) {
-        long awaited = 0;
-        for (Offer leg : legs) {
-            if (!scheduler.usable(order, work, leg.book())) {
-                awaited += leg.size();
-                awaitVenue(order, work, leg);
-            } else if (aside.clearWay(order, work, leg, choice)) {
-                Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
-                if (child != null) {
-                    liquidity.claim(child.id(), liquidity.turnOfChild(order, leg.book()), order, leg);
-                }
-            }
-        }
-        if (awaited < Offer.size(legs) && !order.terms().immediate()) {
-            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
-        }
-        return awaited;
-    }
-
-    private void awaitVenue(Order order, OrderWork work, Offer leg) {
-        if (work.share == null) {
-            events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
-        }
-        shares.awaitVenue(order, work, leg);
-        if (!order.terms().immediate() && !liquidity.ready(leg.book())) {
-            holds.unplaced(order, work, Hold.VENUES_BUSY);
+    private void take(Order order, OrderWork work, Offer leg) {
+        Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
+        if (child != null) {
+            liquidity.reserve(child.id(), liquidity.priorityOfChild(order, leg.book()), order, leg);
         }
     }
 
-    private void rest(Order order, OrderWork work, long size) {
-        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
-        boolean withdrawn = order.hold() == Hold.EXPIRING;
-        RestingPlacement.Place place = resting.place(
-                order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
-        if (place == null) {
-            // With only its last moments left, it has no trouble to show.
-            if (!withdrawn && resting.place(order, size, usable) == null) {
-                holds.unplaced(order, work, resting.whyUnplaced(order, usable));
-            }
-            return;
-        }
-        Child child = send(order, work, place.book(), place.price(), size, true);
+    private void rest(Order order, OrderWork work, Step.Rest rest) {
+        Child child = send(order, work, rest.book(), rest.price(), rest.size(), true);
         if (child != null) {
             holds.rested(order);
             reserved.rested(order, work, child);
@@ -332,48 +264,12 @@ public final class Routing {
     }
 
     /** The order is from before a start with no witness, and a venue has yet to say that the log knows all its children. */
-    private void awaitLists(Order order, OrderWork work) {
+    private void awaitLists(Order order, OrderWork work, long leftNs) {
         if (order.terms().immediate()) {
-            scheduler.later(order, work, work.timeLeftNs(order.terms(), time.nowNs()));
+            scheduler.later(order, work, leftNs);
         } else {
             holds.unplaced(order, work, Hold.NO_VENUE);
         }
-    }
-
-    private void giveUpOrWait(Order order, OrderWork work, Supplier<Stop> why) {
-        long leftNs = work.timeLeftNs(order.terms(), time.nowNs());
-        if (OrderWork.patient(order.terms())) {
-            // New size wakes it, but a claim that runs out changes no book.
-            scheduler.later(order, work, leftNs);
-            if (liquidity.awaitsFeeds(order) || scheduler.hasSizeToAwait(order, work)) {
-                shares.lookAgain(order, work);
-            }
-        } else if (leftNs > 0 && worthAnotherLook(order)) {
-            shares.lookAgain(order, work);
-        } else if (leftNs > LAST_LOOK_NS && scheduler.hasSizeToAwait(order, work)) {
-            shares.lookAgain(order, work);
-        } else if (hasOpenChild(order)) {
-            return;
-        } else if (work.waitLeftNs(order, time) > 0 && awaitsFirstBook(order)) {
-            events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
-            shares.lookAgain(order, work);
-        } else {
-            stop(order, why.get());
-        }
-    }
-
-    /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
-    private boolean worthAnotherLook(Order order) {
-        long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
-        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND)
-                && liquidity.awaitsFeeds(order);
-    }
-
-    /** Whether none of the order's books is known, and one may soon be. */
-    private boolean awaitsFirstBook(Order order) {
-        List<Book> books = liquidity.books(order);
-        return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)
-                && books.stream().anyMatch(book -> liquidity.availability(book) == Availability.SOON);
     }
 
     /** A new leader keeps showing the pause until the venue has answered it too. */
@@ -402,10 +298,10 @@ public final class Routing {
             return null;
         }
         Gateway gateway = liquidity.gateway(book);
-        long sendForNs = work.sendForNs(order.terms(), time.nowNs());
+        long sendForNs = work.time(order, time).sendForNs();
         VenueExpiry.ChildEnd end = gateway.expiry().endOf(order, rests, sendForNs);
         if (end == null) {
-            scheduler.later(order, work, TAKER_AGE_MICROS * 1_000);
+            scheduler.later(order, work, RETRY_NS);
             return null;
         }
         int tick = liquidity.rules(book).tick();
@@ -444,12 +340,6 @@ public final class Routing {
             holds.release(routed, work);
         }
         return child;
-    }
-
-    private boolean youngTaker(Child child) {
-        return !child.intent().resting()
-                && !child.state().ended()
-                && Math.abs(proposals.atMicros() - child.createdAtMicros()) < TAKER_AGE_MICROS;
     }
 
     private void stop(Order order, Stop why) {

@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class UnusedSize {
     private final Proposals proposals;
     private final Liquidity liquidity;
+    private final Offers offers;
 
-    UnusedSize(Proposals proposals, Liquidity liquidity) {
+    UnusedSize(Proposals proposals, Liquidity liquidity, Offers offers) {
+ this.offers = offers;
         this.proposals = proposals;
         this.liquidity = liquidity;
     }
@@ -34,11 +36,12 @@ final class UnusedSize {
      * would have wanted it.
      */
     List<PassedOver> levels(
-            String contract, Terms terms, List<Offer> legs, SteppingAside.Choice choice, Predicate<Book> usable) {
+            Colleagues.Choice choice, List<Offer> legs) {
+ Terms terms = choice.taker().terms();
         long limitCost = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT);
         boolean fallsShort = Offer.size(legs) < terms.size();
         List<PassedOver> levels = new ArrayList<>(0);
-        for (Book book : liquidity.books(contract)) {
+        for (Book book : liquidity.books(choice.taker().contract())) {
             if (liquidity.showsWithinLimit(book, terms)) {
                 Offer offer = Offer.on(book, choice.offers());
                 long costMost = limitCost;
@@ -48,20 +51,23 @@ final class UnusedSize {
                             ? Math.max(limitCost, dearestCost(List.of(offer), terms.side()))
                             : dearestCost(legs, terms.side()) - 1;
                 }
-                levels.addAll(onBook(book, terms, offer, costMost, usable));
+                levels.addAll(onBook(choice.taker(), book, offer, costMost));
             }
         }
         return levels;
     }
 
     private List<PassedOver> onBook(
-            Book book, Terms terms, @Nullable Offer offer, long costMost, Predicate<Book> usable) {
-        Side taker = terms.yesSide();
-        Ladder ladder = book.side(taker.opposite());
+            Taker taker, Book book, @Nullable Offer offer, long costMost) {
+        Terms terms = taker.terms();
+        Side side = taker.side();
+        Ladder ladder = book.side(side.opposite());
         OwnBook ours = liquidity.own(book);
         ours.expireClaims(book.feed());
-        Why ofVenue = ruledOut(book, terms, usable);
+        Why ofVenue = ruledOut(taker, book);
         Map<Why, PassedOver> found = new LinkedHashMap<>(0);
+        boolean passesOwn = offer != null && !offers.inTheWay(taker, offer).isEmpty();
+        int reach = offer == null ? 0 : offer.childYesPrice(terms);
         Why ofDeeperLevels = null;
         long offered = 0;
         for (int rank = 0; rank < ladder.depth() && offered < terms.size(); rank++) {
@@ -70,11 +76,13 @@ final class UnusedSize {
             if (terms.side().cost(level.netMicros()) > costMost) {
                 break;
             }
-            long others = ours.othersSize(taker.opposite(), yesPrice, ladder.size(rank));
+            if (side.cost(yesPrice) <= taker.missedThrough(book)) {
+                continue; // The order's children have found that it is not there.
+            }
+            long others = ours.othersSize(side.opposite(), yesPrice, ladder.size(rank));
             long taken = offer == null ? 0 : offer.sizeAt(level.price());
             offered += taken;
-            boolean blocked = ours.meets(taker, yesPrice)
-                    && (offer == null || taker.cost(yesPrice - offer.childYesPrice(terms)) > 0);
+            boolean blocked = ours.meets(side, yesPrice) && (!passesOwn || side.cost(yesPrice - reach) > 0);
             Why why = null;
             if (ofDeeperLevels != null) {
                 why = others > taken ? ofDeeperLevels : null;
@@ -82,7 +90,7 @@ final class UnusedSize {
                 why = blocked ? Why.OWN_ORDER : null;
             } else if (ofVenue != null) {
                 why = ofVenue;
-            } else if (ours.unclaimed(taker, yesPrice, others) > taken && offered < terms.size()) {
+            } else if (ours.unclaimed(side, yesPrice, others) > taken && offered < terms.size()) {
                 why = blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
             } else if (others > taken && offered < terms.size()) {
                 why = Why.CLAIMED;
@@ -101,14 +109,15 @@ final class UnusedSize {
     }
 
     /** What keeps the order from the whole book, if anything does. */
-    private @Nullable Why ruledOut(Book book, Terms terms, Predicate<Book> usable) {
+    private @Nullable Why ruledOut(Taker taker, Book book) {
+ Terms terms = taker.terms();
         if (!terms.options().allows(book.venue())) {
             return Why.NOT_CHOSEN;
         } else if (terms.options().postOnly()) {
             return Why.POST_ONLY;
         } else if (!proposals.ledger().mayRouteTo(book.venue())) {
             return Why.SWITCHED_OFF;
-        } else if (usable.test(book)) {
+        } else if (offers.counts(taker, book)) {
             return null;
         }
         return liquidity.halted(book) ? Why.HALTED : Why.NO_CONTACT;

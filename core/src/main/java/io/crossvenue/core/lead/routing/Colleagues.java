@@ -1,0 +1,321 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.resting.RestingPlacement;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.ClaimPriority;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnLevel;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Works out when a colleague's resting order should step aside: when the size behind it is worth more to a taker than
+ * its place in the queue is to that order. It changes nothing, and {@link SteppingAside} does the asking.
+ */
+public final class Colleagues {
+    /** So many children step aside for nothing if the taker would otherwise fill less. */
+    private static final int FEW_CHILDREN = 20;
+
+    /** A larger crowd is asked in several goes, so that no log entry is too long. */
+    private static final int ASKED_AT_ONCE = 1_000;
+
+    /** Each costs a whole split. A book of whole cents has fewer, and of more, an even sample is tried. */
+    private static final int DEPTHS_TRIED_MAX = 100;
+
+    /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
+    private static final long FILL_EACH_MICROS = 5_000;
+    /** What it costs to cancel and rest a child. */
+    private static final long CHILD_MICROS = 20_000;
+    /** What a contract loses if its child is too small to rest again: all that it could be worth. */
+    private static final long STRANDED_EACH_MICROS = 1_000_000;
+    /** What a resting contract loses by going behind another firm's contract at its price. */
+    private static final long QUEUE_EACH_MICROS = 1_000;
+
+    /** How long a taker waits for confirmations, beyond the time that they should take. */
+    private static final long WAIT_NS = 2_000 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Offers offers;
+    private final RestingPlacement placement;
+    private final SteppingAside aside;
+
+    /**
+     * An order's offers for one round.
+     *
+     * @param savingsMicros for each book that is reached behind the desk's own orders, what that saves
+     */
+    public record Choice(Taker taker, List<Offer> offers, Map<Book, Long> savingsMicros) {
+        long savingMicros() {
+            long micros = 0;
+            for (long each : savingsMicros.values()) {
+                micros += each;
+            }
+            return micros;
+        }
+    }
+
+    Colleagues(
+            Proposals proposals, Liquidity liquidity, Offers offers, RestingPlacement placement, SteppingAside aside) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.offers = offers;
+        this.placement = placement;
+        this.aside = aside;
+    }
+
+    /** The choice among all the books that {@link Offers#counts count}. */
+    Choice choose(Taker taker, @Nullable ClaimPriority doubting) {
+        return choose(taker, book -> offers.counts(taker, book), doubting);
+    }
+
+    /**
+     * The usable books' offers, each reaching behind as many of the desk's own orders as is worth it.
+     *
+     * @param doubting if given, they include the size that is in doubt for an order with this priority
+     */
+    public Choice choose(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
+        Terms terms = taker.terms();
+        List<Offer> chosen = offers.inFront(taker, usable, doubting);
+        Map<Book, Long> savings = new HashMap<>(0);
+        for (Book book : liquidity.books(taker.contract(), terms)) {
+            Offer all = liquidity.showsWithinLimit(book, terms)
+                            && liquidity.own(book).meets(taker.side(), terms.yesLimit())
+                            && usable.test(book)
+                    ? offers.behindOwn(taker, book, doubting)
+                    : null;
+            if (all == null || offers.inTheWay(taker, all).isEmpty()) {
+                continue;
+            }
+            List<Offer> plain = split(chosen, taker);
+            long gainMicros = worthMicros(split(with(chosen, all), taker), terms) - worthMicros(plain, terms);
+            List<Offer> best = worthIt(taker, chosen, plain, all, gainMicros);
+            if (best != null) {
+                savings.put(book, Offer.surplusMicros(split(best, taker), terms) - Offer.surplusMicros(plain, terms));
+                chosen = best;
+            }
+        }
+        return new Choice(taker, chosen, savings);
+    }
+
+    /** The steps that take a leg of the choice. If colleagues must be cancelled first, the part in front of them goes at once. */
+    List<Step> take(Taker taker, Offer leg, Choice choice) {
+        Book book = leg.book();
+        List<OwnLevel> levels = offers.inTheWay(taker, leg);
+        List<Own> asked = levels.isEmpty() ? List.of() : toAsk(book, levels).limit(ASKED_AT_ONCE).toList();
+        if (asked.isEmpty()) {
+            return List.of(new Step.Take(leg));
+        }
+        long savingMicros = choice.savingsMicros.getOrDefault(book, 0L);
+        int count = count(levels);
+        if (passesOwn(book, count)) {
+            return List.of(new Step.Recall(book, asked, savingMicros, null), new Step.Take(leg));
+        }
+        List<Offer> front = front(taker, leg);
+        long forNs = Math.min(cancelsNs(book, count) + WAIT_NS, taker.time().asideNs());
+        Step.Wait wait = new Step.Wait(
+                Step.Reason.COLLEAGUES_LEAVING, Planner.without(List.of(leg), front).get(0), forNs);
+        Step recall = new Step.Recall(book, asked, savingMicros, wait);
+        return front.isEmpty() ? List.of(recall) : List.of(new Step.Take(front.get(0)), recall);
+    }
+
+    /** The part of a leg that no colleague hides. It is empty unless both that and the rest are large enough for a child. */
+    private List<Offer> front(Taker taker, Offer leg) {
+        Offer front = offers.inFront(taker, leg.book(), null);
+        return front != null && leg.size() - front.size() >= Math.max(leg.rules().sizeStep(), leg.rules().minTakingSize())
+                ? List.of(front)
+                : List.of();
+    }
+
+    /**
+     * The chosen offers, with the best part of {@code all} in place of its venue's; null if no part is worth its cost.
+     *
+     * @param plain the split of the offers as they are
+     * @param gainMicros how much more the split is worth with the whole of {@code all}
+     */
+    private @Nullable List<Offer> worthIt(
+            Taker taker, List<Offer> chosen, List<Offer> plain, Offer all, long gainMicros) {
+        List<Offer> best = null;
+        long bestWorth = worthMicros(plain, taker.terms());
+        for (int depth : depthsToTry(taker, all)) {
+            Offer part = new Offer(all.book(), all.rules(), all.levels().subList(0, depth));
+            List<Offer> with = with(chosen, part);
+            List<Offer> legs = split(with, taker);
+            // An order does not go unfilled only to save two messages.
+            boolean fillsMore = Offer.size(legs) > Offer.size(plain);
+            long costMicros = costMicros(taker, part, fillsMore, gainMicros);
+            if (costMicros < 0) {
+                break;
+            }
+            long worth = worthMicros(legs, taker.terms()) - costMicros;
+            if (worth > bestWorth) {
+                best = with;
+                bestWorth = worth;
+            }
+        }
+        return best;
+    }
+
+    /** Going deeper costs nothing until it meets more of the desk's children, so only the last depth before each counts. */
+    private List<Integer> depthsToTry(Taker taker, Offer all) {
+        Terms terms = taker.terms();
+        Side side = terms.yesSide();
+        Deque<OwnLevel> ahead = new ArrayDeque<>(offers.inTheWay(taker, all));
+        List<Integer> depths = new ArrayList<>();
+        for (int depth = 0; depth < all.levels().size(); depth++) {
+            long reach = side.cost(
+                    new Offer(all.book(), all.rules(), all.levels().subList(0, depth + 1)).childYesPrice(terms));
+            int before = ahead.size();
+            while (!ahead.isEmpty() && side.cost(ahead.getFirst().price()) <= reach) {
+                ahead.removeFirst();
+            }
+            if (depth > 0 && ahead.size() < before) {
+                depths.add(depth);
+            }
+        }
+        depths.add(all.levels().size());
+        int stride = 1 + depths.size() / DEPTHS_TRIED_MAX;
+        return IntStream.range(0, depths.size())
+                .filter(at -> at == 0 || (depths.size() - 1 - at) % stride == 0)
+                .mapToObj(depths::get)
+                .toList();
+    }
+
+    /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot or it is over the most. */
+    private long costMicros(Taker taker, Offer offer, boolean fillsMore, long mostMicros) {
+        Book book = offer.book();
+        List<OwnLevel> levels = offers.inTheWay(taker, offer);
+        int count = count(levels);
+        long waitNs = taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
+        if (toAsk(book, levels).findAny().isPresent() && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
+            return -1;
+        }
+        long micros = 0;
+        for (OwnLevel level : levels) {
+            for (Own child : level.children()) {
+                long lossMicros = lossMicros(book, child, fillsMore && count <= FEW_CHILDREN);
+                micros += lossMicros;
+                if (lossMicros < 0 || micros >= mostMicros) {
+                    return -1;
+                }
+            }
+        }
+        return micros;
+    }
+
+    /** What one child loses by stepping aside. It is -1 if it cannot. */
+    private long lossMicros(Book book, Own child, boolean messagesAreFree) {
+        Order resting = proposals.order(child.order());
+        if (neverArrived(book, child)) {
+            return 0;
+        } else if (proposals.ledger().history().holds(resting) || isIgnored(book, child)) {
+            return -1;
+        } else if (aside.asked(child.id()) || liquidity.gateway(book).cancelling(child.id())) {
+            return 0;
+        } else if (!RestingPlacement.hasChildToSpare(resting)) {
+            return -1;
+        }
+        Child open = Objects.requireNonNull(resting.child(child.id()));
+        long behind = liquidity.own(book).queuedBehind(child, book.side(child.side()).sizeAt(child.price()));
+        return placement.couldReturn(resting, open)
+                ? Sizes.totalMicros(QUEUE_EACH_MICROS, Math.min(behind, open.atRisk())) + (messagesAreFree ? 0 : CHILD_MICROS)
+                : Sizes.totalMicros(STRANDED_EACH_MICROS, open.atRisk());
+    }
+
+    private Stream<Own> toAsk(Book book, List<OwnLevel> levels) {
+        return levels.stream().flatMap(level -> level.children().stream()).filter(child -> !neverArrived(book, child));
+    }
+
+    private boolean isStuck(Book book, Own child) {
+        return liquidity.gateway(book).waitedNs(child.id()) > stuckNs(book);
+    }
+
+    /** Every child waits while a session is down, so only this session's silence says that a cancel would go unanswered. */
+    private boolean isIgnored(Book book, Own child) {
+        return isStuck(book, child) && liquidity.gateway(book).loggedOnForNs() > stuckNs(book);
+    }
+
+    private long stuckNs(Book book) {
+        return Gateway.STUCK_NS + slowRoundTripNs(book);
+    }
+
+    /** The book or the venue shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
+    private boolean neverArrived(Book book, Own child) {
+        Gateway gateway = liquidity.gateway(book);
+        Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
+        return unanswered != null
+                && unanswered.state() == ChildState.PENDING
+                && (gateway.absent(child.id()) || showsOnlyColleagues(book, child))
+                && gateway.preventsSelfTrades();
+    }
+
+    /** Whether the child's level shows no more than the desk's other children there, and what has just left it. */
+    private boolean showsOnlyColleagues(Book book, Own child) {
+        OwnBook ours = liquidity.own(book);
+        long shown = book.side(child.side()).sizeAt(child.price());
+        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child)) == 0;
+    }
+
+    /** How long it should take to have so many cancels confirmed. */
+    private long cancelsNs(Book book, int count) {
+        return slowRoundTripNs(book)
+                + (long)
+                        (1_000.0 * Time.MILLIS * count / liquidity.gateway(book).messagesPerSec());
+    }
+
+    private long slowRoundTripNs(Book book) {
+        return 2 * liquidity.gateway(book).timing().usualRoundTripNs();
+    }
+
+    /** Whether the venue itself will cancel so many children as the taker reaches them. */
+    private boolean passesOwn(Book book, int count) {
+        return count <= ASKED_AT_ONCE && aside.cancelsResting(book);
+    }
+
+    private static int count(List<OwnLevel> levels) {
+        int count = 0;
+        for (OwnLevel level : levels) {
+            count += level.count();
+        }
+        return count;
+    }
+
+    private static List<Offer> with(List<Offer> offers, Offer replacement) {
+        List<Offer> changed = new ArrayList<>(offers);
+        changed.removeIf(offer -> offer.book().equals(replacement.book()));
+        // Last, so that a tie goes to a venue where nobody has to move.
+        changed.add(replacement);
+        return changed;
+    }
+
+    private static List<Offer> split(List<Offer> offers, Taker taker) {
+        return Planner.split(offers, taker.terms().side(), taker.size());
+    }
+
+    /** What the legs save against the limit, plus a little for each contract that they fill. */
+    private static long worthMicros(List<Offer> legs, Terms terms) {
+        return Offer.surplusMicros(legs, terms) + Sizes.totalMicros(FILL_EACH_MICROS, Offer.size(legs));
+    }
+}

@@ -1,0 +1,267 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.ClaimPriority;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.OwnLevel;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** What each book offers one order: other firms' free size, within its limit, on the venues that it can use or wait for. */
+public final class Offers {
+    /** A broken feed is expected back for this long after its last batch. */
+    private static final long FEED_EXPECTED_MICROS = 2_000_000;
+
+    private final Liquidity liquidity;
+    private final OrderScheduler scheduler;
+
+    Offers(Liquidity liquidity, OrderScheduler scheduler) {
+        this.liquidity = liquidity;
+        this.scheduler = scheduler;
+    }
+
+    /**
+     * Whether the book's size counts in the order's split: its venue is ready, or the order has time to wait until it is.
+     * It has not if the older orders that wait there need all of the venue's messages in that time.
+     */
+    public boolean counts(Taker taker, Book book) {
+        return (liquidity.ready(book) || worthWaitingFor(taker, book)) && mayTake(taker, book);
+    }
+
+    private boolean worthWaitingFor(Taker taker, Book book) {
+        long waitNs = taker.time().waitNs();
+        Gateway gateway = liquidity.gateway(book);
+        return liquidity.expected(book)
+                && gateway.worthWaiting(waitNs)
+                && (gateway.sureToHaveRoom() || othersCanWait(taker, book))
+                && liquidity.queues.ahead(book.venue(), taker.number()) < gateway.messagesPerSec() * waitNs / 1e9;
+    }
+
+    private boolean mayTake(Taker taker, Book book) {
+        Order order = taker.order();
+        return (order == null || scheduler.welcome(order, taker.work(), book))
+                && liquidity.gateway(book).expiry().mayTake(taker.terms(), taker.time().sendForNs());
+    }
+
+    /** Whether the order may wait for this book, and still be served by each other one that has an offer for it. */
+    private boolean othersCanWait(Taker taker, Book awaited) {
+        Predicate<Book> pressed = book -> !book.equals(awaited)
+                && (liquidity.ready(book) || (liquidity.expected(book) && liquidity.gateway(book).outOfMessages()))
+                && liquidity.showsWithinLimit(book, taker.terms())
+                && canWaitNs(taker, book) <= 0
+                && behindOwn(taker, book, null) != null;
+        return taker.time().waitNs() > 0 && books(taker).stream().noneMatch(pressed);
+    }
+
+    /**
+     * How long the order can put off taking from this book. It needs a trip, and a message after each other order that
+     * waits. Half of the time that it keeps for its last rounds counts towards the trip. With a colleague in the way,
+     * it needs two trips for the cancel, and may spend only half of its time on that.
+     */
+    long canWaitNs(Taker taker, Book book) {
+        Gateway gateway = liquidity.gateway(book);
+        long tripNs = gateway.timing().usualRoundTripNs();
+        long keptNs = taker.time().keptNs();
+        boolean colleague = liquidity.own(book).meets(taker.side(), taker.terms().yesLimit());
+        long neededNs = Math.max(0, colleague ? 4 * tripNs - keptNs : tripNs - keptNs / 2);
+        return taker.time().waitNs() - neededNs - gateway.sendingNs(liquidity.queues.waiting.size());
+    }
+
+    /**
+     * The offers of the books that pass the test, each in front of the desk's own orders.
+     *
+     * @param doubting if given, they include the size that is in doubt for an order with this priority
+     */
+    List<Offer> inFront(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
+        List<Offer> offers = new ArrayList<>();
+        int ready = 0;
+        for (Book book : books(taker)) {
+            Offer offer = liquidity.showsWithinLimit(book, taker.terms()) && usable.test(book)
+                    ? inFront(taker, book, doubting)
+                    : null;
+            if (offer != null) {
+                // A tie goes to the earlier offer, and is no reason to wait for a venue.
+                offers.add(liquidity.ready(book) ? ready++ : offers.size(), offer);
+            }
+        }
+        return offers;
+    }
+
+    /** What a child can take on one book with none of the desk's orders stepping aside. */
+    @Nullable
+    Offer inFront(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+        return offer(taker, book, frontReach(taker, book), aheadOfOwn(taker, book, doubting));
+    }
+
+    /** The same as if none of the desk's own orders were in its way. */
+    @Nullable
+    Offer behindOwn(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+        return offer(taker, book, anyPrice(taker.side()), free(taker, book, doubting));
+    }
+
+    /** The desk's resting children that a child for this offer would reach, the first level first. */
+    List<OwnLevel> inTheWay(Taker taker, Offer offer) {
+        Book book = offer.book();
+        int price = offer.childYesPrice(taker.terms());
+        List<OwnLevel> levels = liquidity.own(book).inTheWay(taker.side(), price);
+        if (levels.isEmpty() || levels.get(levels.size() - 1).price() != price || !mayShareOwnPrice(book)) {
+            return levels;
+        }
+        long shown = book.side(taker.side().opposite()).sizeAt(price);
+        long ahead = aheadOfOwn(taker, book, null).of(price, shown);
+        boolean stopsShort = offer.sizeAt(Outcome.YES.price(price, taker.terms().outcome())) <= ahead;
+        return stopsShort ? levels.subList(0, levels.size() - 1) : levels;
+    }
+
+    /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
+    public Offer inAllRounds(Taker taker, Offer offer) {
+        Book book = offer.book();
+        return inTheWay(taker, offer).isEmpty()
+                ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, null))
+                : offer.inAllRounds(taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, null));
+    }
+
+    /** What the books whose feeds have just broken had for the order, if it has time to wait for them. It is all in doubt. */
+    List<Offer> stale(Taker taker) {
+        List<Offer> offers = new ArrayList<>(0);
+        for (Book book : books(taker)) {
+            Offer offer = stale(taker, book);
+            if (offer != null && othersCanWait(taker, book)) {
+                offers.add(offer);
+            }
+        }
+        return offers;
+    }
+
+    private @Nullable Offer stale(Taker taker, Book book) {
+        Side side = taker.side();
+        return justBroke(book) && !taker.terms().options().postOnly()
+                ? Offer.of(
+                        book,
+                        book.staleSide(side.opposite()),
+                        liquidity.rules(book),
+                        taker.terms(),
+                        taker.size(),
+                        anyPrice(side),
+                        free(taker, book, null))
+                : null;
+    }
+
+    /** A book that has begun to fill again counts by what it shows. */
+    private boolean justBroke(Book book) {
+        return book.stale()
+                && book.state() == Book.State.AWAITED
+                && liquidity.mayTrade(book)
+                && liquidity.gateway(book).loggedOn()
+                && liquidity.gateway(book).firstArrivalMicros() - book.staleSinceMicros() < FEED_EXPECTED_MICROS;
+    }
+
+    /** If not, none of the size within the order's limit is in doubt. */
+    boolean mayHaveDoubts(Taker taker) {
+        for (Book book : books(taker)) {
+            OwnBook ours = liquidity.own(book);
+            boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
+            if (justBroke(book)
+                    || ((ours.mayHaveDoubts(taker.side()) || contested) && liquidity.showsWithinLimit(book, taker.terms()))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Whether a venue that should soon take children again has size for the order, however many others wait for it, or
+     * another order holds size that it may yet give up, or a feed that had size has just broken.
+     */
+    boolean hasSizeToAwait(Taker taker) {
+        for (Book book : books(taker)) {
+            boolean awaited = liquidity.expected(book) && behindOwn(taker, book, null) != null;
+            boolean held = (liquidity.ready(book) || liquidity.expected(book)) && heldByOthers(taker, book);
+            if (((awaited || held) && mayTake(taker, book)) || stale(taker, book) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether the order could use size that others hold while they wait, for the venue or for colleagues to step aside. */
+    private boolean heldByOthers(Taker taker, Book book) {
+        Side side = taker.side();
+        OwnBook ours = liquidity.own(book);
+        Offer.FreeSize released = (price, shown) -> ours.freeSizeOnceReleased(side, price, shown);
+        return ours.hasClaims(side) && offer(taker, book, anyPrice(side), released) != null;
+    }
+
+    /** Whether the book has free size for these terms, whoever's order is in the way and whatever an order has missed there. */
+    public boolean hasAny(Book book, Terms terms) {
+        OwnBook ours = liquidity.own(book);
+        ours.expireClaims(book.feed());
+        Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
+        return Offer.of(book, liquidity.rules(book), terms, terms.size(), anyPrice(terms.yesSide()), free) != null;
+    }
+
+    private @Nullable Offer offer(Taker taker, Book book, int reach, Offer.FreeSize free) {
+        return taker.terms().options().postOnly()
+                ? null
+                : Offer.of(book, liquidity.rules(book), taker.terms(), taker.size(), reach, free);
+    }
+
+    private Offer.FreeSize free(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+        Side side = taker.side();
+        OwnBook ours = liquidity.own(book);
+        ours.expireClaims(book.feed());
+        long missedThrough = taker.missedThrough(book);
+        return (price, shown) -> {
+            if (side.cost(price) <= missedThrough) {
+                return 0;
+            }
+            long free = ours.freeSize(side, price, shown);
+            return doubting == null || free >= Math.min(shown, taker.size())
+                    ? free
+                    : ours.freeSizeAtMost(doubting, side, price, shown, book.feed());
+        };
+    }
+
+    /**
+     * A claim lapses when its child should have arrived. If that child is only slow, it would push ours on to a colleague,
+     * so as much as all the open takers want is in doubt until they have ended.
+     */
+    private Offer.FreeSize aheadOfOwn(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+        OwnBook ours = liquidity.own(book);
+        Offer.FreeSize free = free(taker, book, doubting);
+        if (!ours.meets(taker.side(), anyPrice(taker.side()))) {
+            return free;
+        }
+        long contested = doubting == null ? ours.takingSize(taker.side()) : 0;
+        return (price, shown) -> ours.aheadOfOwn(taker.side(), price, shown, free.of(price, shown), contested);
+    }
+
+    /** The furthest price that a child may have while the desk's resting children stay. */
+    private int frontReach(Taker taker, Book book) {
+        int shortOfOwn = liquidity.own(book).takingReach(taker.side());
+        return shortOfOwn + (mayShareOwnPrice(book) ? (int) taker.side().cost(1) : 0);
+    }
+
+    /** The size ahead of a resting child may be gone when a taker comes for it. Only the venue can then keep the two apart. */
+    private boolean mayShareOwnPrice(Book book) {
+        return liquidity.gateway(book).preventsSelfTrades();
+    }
+
+    private List<Book> books(Taker taker) {
+        return liquidity.books(taker.contract(), taker.terms());
+    }
+
+    private static int anyPrice(Side taker) {
+        return taker == Side.BUY ? Dollars.ONE : 0;
+    }
+}

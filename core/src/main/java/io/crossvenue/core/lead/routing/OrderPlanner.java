@@ -1,0 +1,226 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.resting.ChildRecalls;
+import io.crossvenue.core.lead.resting.ReservedPrices;
+import io.crossvenue.core.lead.resting.RestingPlacement;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.ClaimPriority;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Plans what an order does with its free size: take, ask colleagues aside, wait, rest or stop. It changes nothing. */
+final class OrderPlanner {
+    /** A remainder does not rest while children this young may still add to it. */
+    static final long TAKER_AGE_NS = 100 * Time.MILLIS;
+
+    /** A remainder with nothing to take waits a millisecond for this much size, to see what our children left. */
+    private static final long SIZE_PER_MILLISECOND = Sizes.of(50);
+
+    private static final long SECOND_LOOK_MILLIS_MAX = 300;
+
+    /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
+    private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final OrderScheduler scheduler;
+    private final Offers offers;
+    private final Colleagues colleagues;
+    private final ChildPlanner splitter;
+    private final LastRound lastRound;
+    private final MarketSurvey survey;
+    private final RestingPlacement resting;
+    private final ReservedPrices reserved;
+    private final ChildRecalls recalls;
+
+    OrderPlanner(
+            Proposals proposals,
+            Liquidity liquidity,
+            OrderScheduler scheduler,
+            Offers offers,
+            Colleagues colleagues,
+            ChildPlanner splitter,
+            MarketSurvey survey,
+            RestingPlacement resting,
+            ReservedPrices reserved,
+            ChildRecalls recalls) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.scheduler = scheduler;
+        this.offers = offers;
+        this.colleagues = colleagues;
+        this.splitter = splitter;
+        this.survey = survey;
+        this.resting = resting;
+        this.reserved = reserved;
+        this.recalls = recalls;
+        lastRound = new LastRound(liquidity);
+    }
+
+    /** The plan is empty if the order can only wait for its children. */
+    List<Step> plan(Order order, Taker taker) {
+        Colleagues.Choice choice = choose(order, taker);
+        ChildPlanner.Round round = round(order, taker, choice.offers());
+        List<Step> steps = new ArrayList<>(4);
+        long waiting = round.doubtful();
+        boolean acts = false;
+        for (Offer leg : round.legs()) {
+            if (scheduler.usable(order, taker.work(), leg.book())) {
+                acts = true;
+                steps.addAll(colleagues.take(taker, leg, choice));
+                continue;
+            }
+            waiting += leg.size();
+            steps.add(new Step.Wait(Step.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
+            if (!taker.terms().immediate() && !liquidity.ready(leg.book())) {
+                steps.add(new Step.Unplaced(Hold.VENUES_BUSY));
+            }
+        }
+        if (round.doubtful() > 0) {
+            steps.add(new Step.Wait(
+                    Step.Reason.CHEAPER_SIZE_IN_DOUBT,
+                    round.doubtful(),
+                    round.hoped(),
+                    round.fallback(),
+                    doubtNs(taker, round.fallback())));
+        }
+        boolean blocked = !taker.work().waiting.blocked.isEmpty();
+        if (taker.terms().immediate()) {
+            if (!acts && !blocked && waiting == 0) {
+                endOrWait(order, taker, choice, steps);
+            }
+        } else if (acts) {
+            long left = taker.size() - Offer.size(round.legs()) - round.doubtful();
+            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, Math.max(0, left), TAKER_AGE_NS));
+        } else if (!blocked
+                && waiting < taker.size()
+                && (waiting == 0 || taker.work().waiting.ageNs(taker.nowNs()) >= TAKER_AGE_NS)) {
+            restOrWait(order, taker, taker.size() - waiting, steps);
+        }
+        return steps;
+    }
+
+    /** A new order has just been surveyed, and that work is not done twice. */
+    private Colleagues.Choice choose(Order order, Taker taker) {
+        Colleagues.Choice surveyed = taker.work().arrival;
+        return surveyed != null
+                        && taker.size() == taker.terms().size()
+                        && liquidity.books(order).stream().allMatch(book -> scheduler.welcome(order, taker.work(), book))
+                ? surveyed
+                : colleagues.choose(taker, null);
+    }
+
+    private ChildPlanner.Round round(Order order, Taker taker, List<Offer> sure) {
+        Terms terms = taker.terms();
+        List<Offer> risky = lastRound.risky(order, taker.time(), sure);
+        if (!risky.isEmpty()) {
+            List<Offer> safe = sure.stream().filter(offer -> Offer.on(offer.book(), risky) == null).toList();
+            List<Offer> legs = new ArrayList<>(splitter.split(safe, terms, taker.size()));
+            legs.addAll(splitter.split(risky, terms, taker.size() - Offer.size(legs)));
+            return ChildPlanner.Round.of(legs);
+        }
+        ChildPlanner.Round round = splitter.round(sure, atMost(taker), terms, taker.size());
+        return round.doubtful() == 0 || doubtNs(taker, round.fallback()) > 0
+                ? round
+                : ChildPlanner.Round.of(splitter.split(sure, terms, taker.size()));
+    }
+
+    /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
+    private List<Offer> atMost(Taker taker) {
+        if (doubtNs(taker, List.of()) <= 0 || !offers.mayHaveDoubts(taker)) {
+            return List.of();
+        }
+        ClaimPriority priority = taker.work().waiting.priority;
+        List<Offer> atMost = new ArrayList<>(colleagues.choose(taker, priority).offers());
+        atMost.addAll(offers.stale(taker));
+        return atMost;
+    }
+
+    /** How long the order may wait for a doubt to be settled, and still get what it would otherwise take now. */
+    private long doubtNs(Taker taker, List<Offer> fallback) {
+        long ns = Math.min(taker.time().waitNs(), taker.work().waiting.doubtsLeftNs(taker.nowNs()));
+        for (Offer leg : fallback) {
+            ns = Math.min(ns, offers.canWaitNs(taker, leg.book()));
+        }
+        return ns;
+    }
+
+    /** For an immediate order that has nothing to take. */
+    private void endOrWait(Order order, Taker taker, Colleagues.Choice choice, List<Step> steps) {
+        long leftNs = taker.time().leftNs();
+        Step hidden = new Step.Wait(Step.Reason.HIDDEN_SIZE, taker.size(), taker.time().waitNs());
+        if (OrderWork.patient(order.terms())) {
+            long forNs = Math.min(leftNs, taker.work().misses.nextTryNs(taker.nowNs()));
+            steps.add(new Step.Wait(Step.Reason.NEW_SIZE, taker.size(), forNs));
+            // New size wakes it, but a claim that runs out changes no book.
+            if (liquidity.awaitsFeeds(order) || offers.hasSizeToAwait(taker)) {
+                steps.add(hidden);
+            }
+        } else if ((leftNs > 0 && worthAnotherLook(order)) || (leftNs > LAST_LOOK_NS && offers.hasSizeToAwait(taker))) {
+            steps.add(hidden);
+        } else if (order.unsettledChildren().stream().allMatch(child -> child.state().ended())) {
+            steps.add(
+                    taker.time().waitNs() > 0 && awaitsFirstBook(order)
+                            ? new Step.Wait(Step.Reason.FIRST_BOOK, taker.size(), taker.time().waitNs())
+                            : new Step.End(survey.shortfall(order, choice)));
+        }
+    }
+
+    /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
+    private boolean worthAnotherLook(Order order) {
+        long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
+        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND)
+                && liquidity.awaitsFeeds(order);
+    }
+
+    /** Whether none of the order's books is known, and one may soon be. */
+    private boolean awaitsFirstBook(Order order) {
+        List<Book> books = liquidity.books(order);
+        return books.stream().noneMatch(book -> book.state() == Book.State.OPEN)
+                && books.stream().anyMatch(book -> liquidity.availability(book) == Availability.SOON);
+    }
+
+    /** For the size of a standing order that has nothing to take. */
+    private void restOrWait(Order order, Taker taker, long size, List<Step> steps) {
+        long asideNs = reserved.standsAsideNs(order, taker.work());
+        if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
+            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, size, TAKER_AGE_NS));
+        } else if (recalls.regrouping(order, taker.work())) {
+            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000));
+        } else if (asideNs > 0) {
+            steps.add(new Step.Wait(Step.Reason.TAKER_PASSING, size, asideNs));
+        } else {
+            rest(order, taker.work(), size, steps);
+        }
+    }
+
+    private void rest(Order order, OrderWork work, long size, List<Step> steps) {
+        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
+        boolean withdrawn = order.hold() == Hold.EXPIRING;
+        RestingPlacement.Place place = resting.place(
+                order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
+        if (place != null) {
+            steps.add(new Step.Rest(place.book(), place.price(), size));
+        } else if (!withdrawn && resting.place(order, size, usable) == null) {
+            // An order that lacks only the time to rest has no trouble to show.
+            steps.add(new Step.Unplaced(resting.whyUnplaced(order, usable)));
+        }
+    }
+
+    private boolean youngTaker(Child child) {
+        return !child.intent().resting()
+                && !child.state().ended()
+                && Math.abs(proposals.atMicros() - child.createdAtMicros()) < TAKER_AGE_NS / 1_000;
+    }
+}

@@ -1,0 +1,37 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.lead.liquidity.VenueQueues;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An order as a plan sees it, at one moment. A quote is planned as a new order would be.
+ *
+ * @param size how much of it is to be planned
+ * @param order null for a quote, and for an order that is not yet in the ledger
+ */
+public record Taker(
+        String contract, Terms terms, long size, @Nullable Order order, OrderWork work, OrderTime time, long nowNs) {
+    static Taker arriving(String contract, Terms terms, long wallMicros, long nowNs) {
+        OrderTime time = OrderTime.of(terms, wallMicros, 0, true);
+        return new Taker(contract, terms, terms.size(), null, new OrderWork(nowNs), time, nowNs);
+    }
+
+    /** In prices of YES. */
+    Side side() {
+        return terms.yesSide();
+    }
+
+    /** It leaves out the book's prices up to this cost, where its children have found nothing. */
+    long missedThrough(Book book) {
+        return work.misses.hiddenThrough(book.venue(), nowNs);
+    }
+
+    /** Its place among the orders that wait for a venue. */
+    long number() {
+        return order == null ? VenueQueues.NEWEST : order.number();
+    }
+}

@@ -1,0 +1,195 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.resting.ReservedPrices;
+import io.crossvenue.core.market.ClaimPriority;
+import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * Carries out the waits of orders' plans. Each claims what it will take, so that waiting loses it nothing to later
+ * orders, and has its order planned again in time. A wait goes on only if the next plan asks for it again, except that
+ * a leg waits for colleagues until they have left or its time is up.
+ */
+final class Waits {
+    private static final long LOOK_NS = 3 * Time.MILLIS;
+    /** Each time this many more orders wait, they all look less often, so that looking never fills the thread. */
+    private static final int WAITING_PER_LOOK = 30;
+
+    private final Liquidity liquidity;
+    private final OrderScheduler scheduler;
+    private final ReservedPrices reserved;
+    private final Time time;
+    private final Consumer<RoutingEvent> events;
+    private boolean lookIsDue;
+
+    Waits(
+            Liquidity liquidity,
+            OrderScheduler scheduler,
+            ReservedPrices reserved,
+            Time time,
+            Consumer<RoutingEvent> events) {
+        this.liquidity = liquidity;
+        this.scheduler = scheduler;
+        this.reserved = reserved;
+        this.time = time;
+        this.events = events;
+    }
+
+    /** How many orders are looked at every few milliseconds. */
+    int count() {
+        return liquidity.queues.waiting.size();
+    }
+
+    /**
+     * Gives up what the order's waits hold, so that its next plan can use that size.
+     *
+     * @param all even that of the legs whose colleagues have yet to leave
+     */
+    void lift(Order order, Waiting waiting, boolean all) {
+        if (waiting.sinceNs != OrderWork.NEVER) {
+            liquidity.own(order.key().contract()).release(owner(order));
+            liquidity.queues.leaveAll(order.number());
+        }
+        waiting.inVain.removeIf(way -> way.children().isEmpty());
+        waiting.blocked.removeIf(way -> {
+            boolean clear = way.children().isEmpty();
+            boolean late = !clear && time.nowNs() - way.untilNs() >= 0;
+            if (!all && !clear && !late) {
+                return false;
+            }
+            liquidity.own(order.key().contract()).release(way.place().id());
+            if (clear) {
+                waiting.cleared.add(way);
+            } else {
+                open(order, way);
+            }
+            if (late) {
+                waiting.inVain.add(way);
+            }
+            return true;
+        });
+    }
+
+    /** Begins a leg's wait for colleagues, whose children the caller adds to the way. */
+    Waiting.Way block(Order order, OrderWork work, Step.Wait wait) {
+        Offer leg = wait.held().get(0);
+        Terms terms = order.terms();
+        String id = order.id() + "/" + leg.venue();
+        openCleared(order, work.waiting, leg.venue()::equals);
+        Own place = new Own(order.number(), id, leg.venue(), terms.yesSide(), leg.childYesPrice(terms), false);
+        Waiting.Way way = new Waiting.Way(place, wait.size(), new HashSet<>(), time.nowNs() + wait.forNs());
+        liquidity.own(order.key().contract()).add(place);
+        liquidity.holdWhileWaiting(id, order, leg);
+        work.waiting.blocked.add(way);
+        time.after(wait.forNs(), () -> scheduler.now(order.number()));
+        return way;
+    }
+
+    /** Call it after each decision, with all the other waits of the order's plan. */
+    void renew(Order order, OrderWork work, List<Step.Wait> waits) {
+        Waiting waiting = work.waiting;
+        boolean looks = false;
+        boolean doubts = false;
+        for (Step.Wait wait : waits) {
+            looks |= begin(order, work, wait);
+            doubts |= wait.reason() == Step.Reason.CHEAPER_SIZE_IN_DOUBT;
+        }
+        if (!looks && waiting.sinceNs != OrderWork.NEVER) {
+            liquidity.queues.waiting.remove(order.number());
+            waiting.sinceNs = OrderWork.NEVER;
+        }
+        if (!doubts) {
+            waiting.doubtsSinceNs = OrderWork.NEVER;
+        } else if (waiting.doubtsSinceNs == OrderWork.NEVER) {
+            waiting.doubtsSinceNs = time.nowNs();
+        }
+        if (!looks && waiting.blocked.isEmpty()) {
+            waiting.priority = null;
+        }
+        // Colleagues who rested again while the order still wants the size behind them would have to step aside twice.
+        openCleared(order, waiting, venue -> waits.stream()
+                .flatMap(wait -> wait.wanted().stream())
+                .noneMatch(leg -> leg.venue().equals(venue)));
+    }
+
+    /** Returns whether it waits for a change that nothing announces. */
+    private boolean begin(Order order, OrderWork work, Step.Wait wait) {
+        boolean forVenue = wait.reason() == Step.Reason.VENUE_BUSY || wait.reason() == Step.Reason.FIRST_BOOK;
+        if (forVenue && work.waiting.sinceNs == OrderWork.NEVER) {
+            events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
+        }
+        switch (wait.reason()) {
+            case CHEAPER_SIZE_IN_DOUBT -> {
+                ClaimPriority priority = Objects.requireNonNull(work.waiting.priority);
+                wait.held().forEach(leg -> liquidity.reserve(owner(order), priority, order, leg));
+            }
+            case VENUE_BUSY -> {
+                liquidity.holdWhileWaiting(owner(order), order, wait.held().get(0));
+                liquidity.queues.join(wait.held().get(0).venue(), order.number());
+            }
+            case HIDDEN_SIZE, FIRST_BOOK -> {}
+            case TAKER_PASSING -> {
+                reserved.awaitTakers(order, work);
+                scheduler.later(order, work, wait.forNs());
+                return false;
+            }
+            case NEW_SIZE, OWN_CHILDREN, COLLEAGUES_LEAVING -> {
+                scheduler.later(order, work, wait.forNs());
+                return false;
+            }
+        }
+        lookSoon(order, work, wait.forNs());
+        return true;
+    }
+
+    private void lookSoon(Order order, OrderWork work, long withinNs) {
+        if (work.waiting.sinceNs == OrderWork.NEVER) {
+            work.waiting.sinceNs = time.nowNs();
+            liquidity.queues.waiting.add(order.number());
+        }
+        long lookNs = LOOK_NS * (1 + count() / WAITING_PER_LOOK);
+        if (withinNs > 0 && withinNs < lookNs) {
+            scheduler.later(order, work, withinNs);
+        }
+        if (!lookIsDue) {
+            lookIsDue = true;
+            time.after(lookNs, this::look);
+        }
+    }
+
+    /** All look together, oldest first, so that size which has come free goes to the order that has waited longest. */
+    private void look() {
+        lookIsDue = false;
+        List.copyOf(liquidity.queues.waiting).forEach(scheduler::now);
+    }
+
+    private void openCleared(Order order, Waiting waiting, Predicate<String> venues) {
+        waiting.cleared.removeIf(way -> {
+            boolean opens = venues.test(way.place().venue());
+            if (opens) {
+                open(order, way);
+            }
+            return opens;
+        });
+    }
+
+    /** Lets the desk's orders rest in the way again. */
+    private void open(Order order, Waiting.Way way) {
+        liquidity.own(order.key().contract()).remove(way.place());
+        reserved.takerPassed(order.key().contract(), way.place().venue());
+    }
+
+    private static String owner(Order order) {
+        return order.id() + "/waiting";
+    }
+}
