@@ -127,7 +127,9 @@ public final class OwnBook {
         OwnLevel level = restingAt(resting.side(), resting.price());
         if (level != null) {
             long others = othersAt(level, resting.side(), displayed + level.sizeOf(resting));
-            long lastKnown = showsOwn(resting.side(), resting.price()) ? 0 : level.places().othersSize();
+            long lastKnown = showsOwn(resting.side(), resting.price())
+                    ? 0
+                    : level.places().othersSize();
             level.places().joins(resting.id(), Math.max(others, Math.min(displayed, lastKnown)));
         }
     }

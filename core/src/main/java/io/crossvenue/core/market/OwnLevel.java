@@ -1,6 +1,5 @@
 package io.crossvenue.core.market;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.market.OwnOrders.Own;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The desk's children at one price of one side of a book, oldest first, with what may yet fill of each. */
 public final class OwnLevel {

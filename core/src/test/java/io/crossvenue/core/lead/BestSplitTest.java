@@ -36,7 +36,8 @@ class BestSplitTest {
 
     @Test
     void takersGetTheMostSizeAtTheLeastCost() {
-        assertThat(IntStream.concat(IntStream.range(0, 220), IntStream.of(4366, 4585)).mapToObj(seed -> new Trial(seed).shortfall()))
+        assertThat(IntStream.concat(IntStream.range(0, 220), IntStream.of(4366, 4585))
+                        .mapToObj(seed -> new Trial(seed).shortfall()))
                 .filteredOn(shortfall -> !shortfall.isEmpty())
                 .isEmpty();
     }
@@ -91,10 +92,12 @@ class BestSplitTest {
                 run(50);
             }
             Outlay got = outlay(orders.stream().map(shard::order).toList());
-            List<String> reachedOwn = venues.stream().flatMap(venue -> venue.reachedOwn.stream()).toList();
+            List<String> reachedOwn =
+                    venues.stream().flatMap(venue -> venue.reachedOwn.stream()).toList();
             return got.equals(best) && allFinal(orders) && reachedOwn.isEmpty()
                     ? ""
-                    : "seed %d got %s for %s on %s, and %s reached the desk's own%n%s".formatted(seed, got, best, market, reachedOwn, story());
+                    : "seed %d got %s for %s on %s, and %s reached the desk's own%n%s"
+                            .formatted(seed, got, best, market, reachedOwn, story());
         }
 
         private String story() {

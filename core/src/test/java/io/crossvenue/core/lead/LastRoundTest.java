@@ -1,34 +1,21 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.TestOrders.on;
-import static io.crossvenue.core.lead.TestOrders.tell;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.FILLED;
-import static io.crossvenue.core.order.ChildState.WORKING;
 import static io.crossvenue.core.order.Side.BUY;
-import static io.crossvenue.core.order.Side.SELL;
-import static io.crossvenue.core.order.TimeInForce.GTC;
 import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.Execution;
-import io.crossvenue.core.order.PassedOver;
-import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.order.TimeInForce;
-import io.crossvenue.core.venue.Guarantees;
-import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A's round trip is 150 ms and B's is 2 ms. Each order buys 100 at up to 0.55. */
 class LastRoundTest {

@@ -126,7 +126,8 @@ final class ModelVenue {
                 .mapToLong(Long::longValue)
                 .sum();
         return resting.state == ChildState.WORKING
-                && (resting.child.price() < taker.price() || (resting.child.price() == taker.price() && taker.sizeHundredths() > Sizes.of(ahead)));
+                && (resting.child.price() < taker.price()
+                        || (resting.child.price() == taker.price() && taker.sizeHundredths() > Sizes.of(ahead)));
     }
 
     private void fill(Entered order, int price, long size) {

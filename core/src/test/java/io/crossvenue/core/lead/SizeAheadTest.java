@@ -14,20 +14,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.PassedOver;
-import io.crossvenue.core.order.Stop;
-import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A colleague sells 5,000 at 0.50 on A, and hides only the size behind it. B has plenty at 0.51. */
@@ -207,6 +200,9 @@ class SizeAheadTest {
     }
 
     private static List<Long> takersOn(ScriptedVenue venue) {
-        return venue.orders.stream().filter(VenueOrder::immediate).map(VenueOrder::sizeHundredths).toList();
+        return venue.orders.stream()
+                .filter(VenueOrder::immediate)
+                .map(VenueOrder::sizeHundredths)
+                .toList();
     }
 }

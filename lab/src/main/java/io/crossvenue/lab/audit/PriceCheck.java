@@ -83,7 +83,7 @@ final class PriceCheck {
                     && submit.mayUse(venue)
                     && !parent.venues().contains(venue)
                     && !facts.unsteady.meets(from, ending.t)
-                    && loss(parent, submit, best) >= LOSS_MIN_MICROS) {
+                    && loss(parent, submit, facts, best) >= LOSS_MIN_MICROS) {
                 doubtful.add(new Miss(parent, submit, side, best, from, ending.t));
             }
         }
@@ -94,7 +94,7 @@ final class PriceCheck {
         for (Miss miss : doubtful) {
             long explained = excuses.explainedSize(miss);
             Standing left = miss.best.withSize(Math.max(0, miss.best.size - explained));
-            long loss = loss(miss.parent, miss.submit, left);
+            long loss = loss(miss.parent, miss.submit, run.venue(miss.side.venue), left);
             if (loss >= LOSS_MIN_MICROS && !excuses.behindOwn(miss)) {
                 violations.add(
                         "price-passed-over",
@@ -138,13 +138,12 @@ final class PriceCheck {
     }
 
     /** What the order would have gained by taking it. A contract that it left unfilled is a loss, even at its very limit. */
-    private long loss(Parent parent, Line submit, Standing best) {
+    private long loss(Parent parent, Line submit, VenueFacts venue, Standing best) {
         long withinLimit = best.withinLimit(submit);
         if (best.size == 0 || withinLimit < best.worstFee) {
             return 0;
         }
-        List<Line> fills = new ArrayList<>(parent.fills());
-        parent.children.stream().filter(child -> lostForGood(child, submit)).forEach(child -> fills.add(asFill(child)));
+        List<Line> fills = choices(parent, submit, new TiedSize(run, parent, submit, venue));
         if (fills.stream().mapToLong(fill -> fill.size).sum() < submit.size) {
             return LOSS_MIN_MICROS;
         }
@@ -162,21 +161,29 @@ final class PriceCheck {
         return loss;
     }
 
-    /** Its venue could not say that it was lost before the order's time was up. To send its size again might have overfilled. */
-    private boolean lostForGood(Child child, Line submit) {
-        return child.done != null
-                && child.done.status.equals("lost")
-                && run.venue(child.order.venue).statusLagsUntil(child.order.t, submit.tradesUntil());
+    /** The order's fills. Size that was tied up counts as filled at the price that it was sent for, whatever came of it later. */
+    private List<Line> choices(Parent parent, Line submit, TiedSize tied) {
+        List<Line> fills = new ArrayList<>();
+        tied.children(parent.filled() < submit.size).forEach(child -> fills.add(unfilledPart(child)));
+        long tiedSize = fills.stream().mapToLong(fill -> fill.size).sum();
+        for (Child child : parent.children) {
+            if (tied.sentTooLate(child) && child.filled <= tiedSize) {
+                tiedSize -= child.filled;
+            } else {
+                fills.addAll(child.fills);
+            }
+        }
+        return fills;
     }
 
-    /** The order is still judged by the price that it chose. The fee is known only if that was its venue's best price. */
-    private Line asFill(Child child) {
+    /** As if it had filled. The fee is known only if the child's price was its venue's best. */
+    private Line unfilledPart(Child child) {
         Line order = child.order;
         Standing best = standing(new Side(order.venue, order.contract, !order.buy), order.t, order.t);
         Line fill = new Line();
         fill.price = order.price;
-        fill.size = child.size;
-        fill.fee = best != null && best.price == order.price ? Line.times(best.fee, child.size) : 0;
+        fill.size = child.size - child.filled;
+        fill.fee = best != null && best.price == order.price ? Line.times(best.fee, fill.size) : 0;
         return fill;
     }
 }

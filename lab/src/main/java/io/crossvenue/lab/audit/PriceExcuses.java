@@ -33,9 +33,15 @@ final class PriceExcuses {
     /** When the desk's resting children were cancelled. */
     private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
 
-    private record Take(long submittedAt, long size) {}
+    private record Take(long submittedAt, long readAt, long size) {}
 
-    private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {}
+    private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {
+        boolean reaches(Miss miss) {
+            return miss.side().bid()
+                    ? price <= miss.best().price()
+                    : price >= miss.best().price();
+        }
+    }
 
     PriceExcuses(RunFacts run, Predicate<Side> recorded) {
         this.run = run;
@@ -70,14 +76,14 @@ final class PriceExcuses {
             if (recorded.test(opposite) && fill.t <= child.arrivedAt()) {
                 taken.computeIfAbsent(opposite, first -> new TreeMap<>())
                         .computeIfAbsent(fill.t, first -> new ArrayList<>())
-                        .add(new Take(submittedAt, fill.size));
+                        .add(new Take(submittedAt, child.order.t, fill.size));
             }
         }
     }
 
     /** Call it once every child has been added. */
     long explainedSize(Miss miss) {
-        return takenByOthers(miss) + snatchedFromEarlierOrders(miss) + betteredAfterSteppingAside(miss);
+        return takenByOthers(miss) + snatchedFromEarlierOrders(miss) + betteredAfterAWait(miss);
     }
 
     boolean behindOwn(Miss miss) {
@@ -89,14 +95,14 @@ final class PriceExcuses {
     }
 
     /**
-     * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what an earlier
-     * order took just afterwards was that order's to take.
+     * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what another
+     * order took just afterwards was that order's to take, if it came earlier or its child was already on its way.
      */
     private long takenByOthers(Miss miss) {
         return Stream.concat(
                         within(taken, miss.side(), miss.from(), miss.until()),
                         within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                                .filter(take -> take.submittedAt < miss.submit().ackedAt))
+                                .filter(take -> take.submittedAt < miss.submit().ackedAt || take.readAt < miss.until()))
                 .mapToLong(Take::size)
                 .sum();
     }
@@ -108,9 +114,7 @@ final class PriceExcuses {
                         && child.readAt < miss.until()
                         && child.endedAt - child.readAt
                                 <= run.venue(miss.side().venue()).answerMicros()
-                        && (miss.side().bid()
-                                ? child.price <= miss.best().price()
-                                : child.price >= miss.best().price()))
+                        && child.reaches(miss))
                 .mapToLong(child -> Math.min(
                         child.size,
                         within(taken, miss.side(), miss.until(), child.endedAt + 1)
@@ -121,9 +125,9 @@ final class PriceExcuses {
                 .orElse(0);
     }
 
-    /** A share waited for a colleague to leave that book, and then found a price that was at least as good. */
-    private long betteredAfterSteppingAside(Miss miss) {
-        long leftAt = within(cancelled, miss.side(), miss.submit().t, miss.until())
+    /** A share waited for that book, and then found a price that was at least as good. */
+    private long betteredAfterAWait(Miss miss) {
+        long colleagueLeftAt = within(cancelled, miss.side(), miss.submit().t, miss.until())
                 .filter(own -> own.order.t < miss.submit().t
                         && (miss.side().bid()
                                 ? own.order.price >= miss.submit().price
@@ -131,6 +135,17 @@ final class PriceExcuses {
                 .mapToLong(own -> Objects.requireNonNull(own.done).t)
                 .min()
                 .orElse(Long.MAX_VALUE);
+        long firstRoundAt =
+                miss.parent().children.isEmpty() ? 0 : miss.parent().children.get(0).order.t;
+        long aimedAt = within(shortfalls, miss.side(), firstRoundAt, miss.until() + OWN_LINGERS_MICROS)
+                .filter(child -> child.readAt < firstRoundAt && child.reaches(miss))
+                .mapToLong(Shortfall::size)
+                .sum();
+        return Math.max(betteredAfter(miss, colleagueLeftAt), Math.min(aimedAt, betteredAfter(miss, firstRoundAt)));
+    }
+
+    /** What the order's children from then on filled, if that completed it and none of it was dearer than the price passed over. */
+    private static long betteredAfter(Miss miss, long leftAt) {
         long surplus = miss.best().withinLimit(miss.submit()) - miss.best().fee();
         List<Line> later = miss.parent().children.stream()
                 .filter(child -> child.order.t > leftAt)

@@ -146,10 +146,15 @@ final class VenueFacts {
         return statusLagMicros + roundTripMicros;
     }
 
-    /** Whether its answers could not show an event before that time. An ordered venue's never lag, whatever its setting. */
-    boolean statusLagsUntil(long eventAt, long until) {
-        Map.Entry<Long, Long> inForce = statusLagsSince.floorEntry(eventAt);
-        return !finality.equals("ordered") && inForce != null && eventAt + inForce.getValue() >= until;
+    /** How far its answers lagged at that time. An ordered venue's never do, whatever its setting. */
+    long statusLagAt(long t) {
+        Map.Entry<Long, Long> inForce = statusLagsSince.floorEntry(t);
+        return finality.equals("ordered") || inForce == null ? 0 : inForce.getValue();
+    }
+
+    /** The most that its settings have allowed for. */
+    long roundTripMicros() {
+        return roundTripMicros;
     }
 
     /** The most that it has been. */

@@ -63,6 +63,12 @@ class PriceCheckTest {
                                         7_000,
                                         "best",
                                         "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.02','worstFee':'0.02','from':0")),
+                named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
+                named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
+                named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
+                named("the child that it waited for set out only afterwards", waitsForAChild(5_004, 50, "0.50")),
+                named("the child that it waited for wanted less", waitsForAChild(4_990, 10, "0.50")),
+                named("a share did worse after it had waited for a child", waitsForAChild(4_990, 50, "0.52")),
                 named("the earlier order's child had long been stuck", snatched(100, 4_952, 6_900)),
                 named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
@@ -92,6 +98,10 @@ class PriceCheckTest {
                 named("a share did better after a colleague had left", secondRound(colleagueLeaves(), "0.50")),
                 named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
                 named("its time was up before a lost child could be settled", losesChild("0.50", 100, 1_500)),
+                named("its first child at a venue came back too late for another", heldUntil(5_990, "0.50", false)),
+                named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
+                named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
+                named("a later order's child was on its way to the offer", colleagueTakes(100, 5_003, 5_005, 5_023)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -193,6 +203,31 @@ class PriceCheckTest {
                 .report(6_510, "L", "cancelled", 0);
     }
 
+    /** The order works until 6,001. Alder's round trip is 200 ms and birch's is 50. Its last child leaves at 5,850. */
+    private static RunRecords heldUntil(long endMs, String price, boolean second) {
+        String state = "'finality':'ordered','expiry':'none','roundTripMicros':";
+        String keys = "'contract':'C0','side':'buy','price':'%s','timeInForce':'ioc','size':100".formatted(price);
+        RunRecords records = offer(submitted(IOC + ",'workForMs':1000"), "0.50", 4_000, 8_000)
+                .line("venues/alder.jsonl", 0, "state", state + 200_000)
+                .line("venues/birch.jsonl", 0, "state", state + 50_000);
+        if (second) {
+            records.venue(5_002, "alder", "order", "L-1", keys).done(5_100, "alder", "L-1", "cancelled");
+        }
+        return records.venue(5_850, "alder", "order", "L-2", keys)
+                .done(endMs, "alder", "L-2", "rejected")
+                .report(Math.max(endMs, 6_001) + 1, "L", "cancelled", 0);
+    }
+
+    /** Another order's child for birch's offer is held up for seconds. */
+    private static RunRecords waitsForAChild(long sentMs, long size, String secondPrice) {
+        String keys = "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':" + size;
+        return secondRound(pays("0.52", 50), secondPrice)
+                .order(4_950, "N", size)
+                .venue(sentMs, "birch", "order", "N-1", keys)
+                .done(7_000, "birch", "N-1", "cancelled")
+                .report(7_001, "N", "cancelled", 0);
+    }
+
     private static RunRecords colleagueLeaves() {
         return colleagueRests(pays("0.52", 50), "0.51", 5_005);
     }
@@ -235,9 +270,13 @@ class PriceCheckTest {
     }
 
     private static RunRecords colleagueTakes(long size, long submitMs, long ms) {
+        return colleagueTakes(size, submitMs, ms - 1, ms);
+    }
+
+    private static RunRecords colleagueTakes(long size, long submitMs, long sentMs, long ms) {
         return offer(pays("0.52"), "0.50", 4_000, 6_000)
                 .order(submitMs, "M", size)
-                .child(ms - 1, "birch", "M-1", size)
+                .child(sentMs, "birch", "M-1", size)
                 .fill(ms, "birch", "M-1", size, "0.50", "0")
                 .done(ms, "birch", "M-1", "filled")
                 .report(ms + 1, "M", "filled", size);

@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.liquidity;
 
-import io.crossvenue.core.market.Book;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimSweep;
 import io.crossvenue.core.market.Moment;
 import io.crossvenue.core.market.OwnBook;

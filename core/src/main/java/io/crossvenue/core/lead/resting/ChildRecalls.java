@@ -1,21 +1,19 @@
 package io.crossvenue.core.lead.resting;
 
-import java.util.function.Predicate;
-import io.crossvenue.core.lead.routing.Taker;
-import io.crossvenue.core.lead.routing.Colleagues;
-import io.crossvenue.core.lead.routing.Offers;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.routing.Colleagues;
+import io.crossvenue.core.lead.routing.Offers;
 import io.crossvenue.core.lead.routing.OrderScheduler;
 import io.crossvenue.core.lead.routing.OrderWork;
+import io.crossvenue.core.lead.routing.Taker;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Ladder;
-import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
@@ -31,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Fetches resting children back: to take size elsewhere, to rest at a better price, or because they may not stay. Safety
@@ -83,7 +82,7 @@ public final class ChildRecalls {
             ReservedPrices reserved,
             HeldBackOrders heldBack,
             Offers offers,
- Colleagues colleagues,
+            Colleagues colleagues,
             Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
@@ -93,7 +92,7 @@ public final class ChildRecalls {
         this.reserved = reserved;
         this.heldBack = heldBack;
         this.offers = offers;
- this.colleagues = colleagues;
+        this.colleagues = colleagues;
         this.time = time;
         this.events = events;
     }
@@ -296,9 +295,7 @@ public final class ChildRecalls {
     private boolean hasOffer(Order order) {
         Terms terms = order.terms();
         for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms)
-                    && liquidity.ready(book)
-                    && offers.hasAny(book, terms)) {
+            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms)) {
                 return true;
             }
         }

@@ -92,7 +92,9 @@ public final class ChildEnds {
         if (child.filled() > 0) {
             work.misses.filled(child.venue());
         } else if (fellShort) {
-            long cost = order.terms().yesSide().cost(Liquidity.ownChild(order, child).price());
+            long cost = order.terms()
+                    .yesSide()
+                    .cost(Liquidity.ownChild(order, child).price());
             work.misses.missed(child.venue(), cost, time.nowNs());
         }
         if (fellShort) {

@@ -87,7 +87,8 @@ public final class ChildPlanner {
         List<Offer> legs = Planner.split(sure, terms.side(), Planner.sharedSize(sure, hoped)).stream()
                 .filter(leg -> !tooSmall(leg))
                 .toList();
-        return new Round(legs, Offer.size(hoped) - Offer.size(legs), Planner.without(hoped, legs), Planner.without(sure, legs));
+        return new Round(
+                legs, Offer.size(hoped) - Offer.size(legs), Planner.without(hoped, legs), Planner.without(sure, legs));
     }
 
     private static boolean better(List<Offer> legs, List<Offer> than, Terms terms) {

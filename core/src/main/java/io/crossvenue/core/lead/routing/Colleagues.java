@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Proposals;
@@ -11,6 +10,7 @@ import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -124,7 +124,9 @@ public final class Colleagues {
     List<Step> take(Taker taker, Offer leg, Choice choice) {
         Book book = leg.book();
         List<OwnLevel> levels = offers.inTheWay(taker, leg);
-        List<Own> asked = levels.isEmpty() ? List.of() : toAsk(book, levels).limit(ASKED_AT_ONCE).toList();
+        List<Own> asked = levels.isEmpty()
+                ? List.of()
+                : toAsk(book, levels).limit(ASKED_AT_ONCE).toList();
         if (asked.isEmpty()) {
             return List.of(new Step.Take(leg));
         }
@@ -136,7 +138,9 @@ public final class Colleagues {
         List<Offer> front = front(taker, leg);
         long forNs = Math.min(cancelsNs(book, count) + WAIT_NS, taker.time().asideNs());
         Step.Wait wait = new Step.Wait(
-                Step.Reason.COLLEAGUES_LEAVING, Planner.without(List.of(leg), front).get(0), forNs);
+                Step.Reason.COLLEAGUES_LEAVING,
+                Planner.without(List.of(leg), front).get(0),
+                forNs);
         Step recall = new Step.Recall(book, asked, savingMicros, wait);
         return front.isEmpty() ? List.of(recall) : List.of(new Step.Take(front.get(0)), recall);
     }
@@ -144,7 +148,9 @@ public final class Colleagues {
     /** The part of a leg that no colleague hides. It is empty unless both that and the rest are large enough for a child. */
     private List<Offer> front(Taker taker, Offer leg) {
         Offer front = offers.inFront(taker, leg.book(), null);
-        return front != null && leg.size() - front.size() >= Math.max(leg.rules().sizeStep(), leg.rules().minTakingSize())
+        return front != null
+                        && leg.size() - front.size()
+                                >= Math.max(leg.rules().sizeStep(), leg.rules().minTakingSize())
                 ? List.of(front)
                 : List.of();
     }
@@ -208,7 +214,8 @@ public final class Colleagues {
         Book book = offer.book();
         List<OwnLevel> levels = offers.inTheWay(taker, offer);
         int count = count(levels);
-        long waitNs = taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
+        long waitNs =
+                taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
         if (toAsk(book, levels).findAny().isPresent() && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
             return -1;
         }
@@ -238,9 +245,11 @@ public final class Colleagues {
             return -1;
         }
         Child open = Objects.requireNonNull(resting.child(child.id()));
-        long behind = liquidity.own(book).queuedBehind(child, book.side(child.side()).sizeAt(child.price()));
+        long behind =
+                liquidity.own(book).queuedBehind(child, book.side(child.side()).sizeAt(child.price()));
         return placement.couldReturn(resting, open)
-                ? Sizes.totalMicros(QUEUE_EACH_MICROS, Math.min(behind, open.atRisk())) + (messagesAreFree ? 0 : CHILD_MICROS)
+                ? Sizes.totalMicros(QUEUE_EACH_MICROS, Math.min(behind, open.atRisk()))
+                        + (messagesAreFree ? 0 : CHILD_MICROS)
                 : Sizes.totalMicros(STRANDED_EACH_MICROS, open.atRisk());
     }
 

@@ -4,7 +4,6 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.liquidity.VenueQueues;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Arrival;
 import io.crossvenue.core.order.Level;
@@ -19,7 +18,6 @@ import io.crossvenue.core.plan.Quote;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 
 /** Describes the market that an order meets, for its quote and its explanation. It changes nothing. */
 public final class MarketSurvey {
@@ -30,11 +28,17 @@ public final class MarketSurvey {
     private final UnusedSize unused;
     private final Time time;
 
-    MarketSurvey(Proposals proposals, Liquidity liquidity, Offers offers, Colleagues colleagues, ChildPlanner planner, Time time) {
+    MarketSurvey(
+            Proposals proposals,
+            Liquidity liquidity,
+            Offers offers,
+            Colleagues colleagues,
+            ChildPlanner planner,
+            Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.colleagues = colleagues;
- this.time = time;
+        this.time = time;
         this.planner = planner;
         unused = new UnusedSize(proposals, liquidity, offers);
     }

@@ -50,13 +50,17 @@ public final class Offers {
     private boolean mayTake(Taker taker, Book book) {
         Order order = taker.order();
         return (order == null || scheduler.welcome(order, taker.work(), book))
-                && liquidity.gateway(book).expiry().mayTake(taker.terms(), taker.time().sendForNs());
+                && liquidity
+                        .gateway(book)
+                        .expiry()
+                        .mayTake(taker.terms(), taker.time().sendForNs());
     }
 
     /** Whether the order may wait for this book, and still be served by each other one that has an offer for it. */
     private boolean othersCanWait(Taker taker, Book awaited) {
         Predicate<Book> pressed = book -> !book.equals(awaited)
-                && (liquidity.ready(book) || (liquidity.expected(book) && liquidity.gateway(book).outOfMessages()))
+                && (liquidity.ready(book)
+                        || (liquidity.expected(book) && liquidity.gateway(book).outOfMessages()))
                 && liquidity.showsWithinLimit(book, taker.terms())
                 && canWaitNs(taker, book) <= 0
                 && behindOwn(taker, book, null) != null;
@@ -72,7 +76,8 @@ public final class Offers {
         Gateway gateway = liquidity.gateway(book);
         long tripNs = gateway.timing().usualRoundTripNs();
         long keptNs = taker.time().keptNs();
-        boolean colleague = liquidity.own(book).meets(taker.side(), taker.terms().yesLimit());
+        boolean colleague =
+                liquidity.own(book).meets(taker.side(), taker.terms().yesLimit());
         long neededNs = Math.max(0, colleague ? 4 * tripNs - keptNs : tripNs - keptNs / 2);
         return taker.time().waitNs() - neededNs - gateway.sendingNs(liquidity.queues.waiting.size());
     }
@@ -128,7 +133,8 @@ public final class Offers {
         Book book = offer.book();
         return inTheWay(taker, offer).isEmpty()
                 ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, null))
-                : offer.inAllRounds(taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, null));
+                : offer.inAllRounds(
+                        taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, null));
     }
 
     /** What the books whose feeds have just broken had for the order, if it has time to wait for them. It is all in doubt. */
@@ -172,7 +178,8 @@ public final class Offers {
             OwnBook ours = liquidity.own(book);
             boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
-                    || ((ours.mayHaveDoubts(taker.side()) || contested) && liquidity.showsWithinLimit(book, taker.terms()))) {
+                    || ((ours.mayHaveDoubts(taker.side()) || contested)
+                            && liquidity.showsWithinLimit(book, taker.terms()))) {
                 return true;
             }
         }

@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.Proposals;
@@ -10,6 +9,7 @@ import io.crossvenue.core.lead.resting.ReservedPrices;
 import io.crossvenue.core.lead.resting.RestingPlacement;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
@@ -116,7 +116,8 @@ final class OrderPlanner {
         Colleagues.Choice surveyed = taker.work().arrival;
         return surveyed != null
                         && taker.size() == taker.terms().size()
-                        && liquidity.books(order).stream().allMatch(book -> scheduler.welcome(order, taker.work(), book))
+                        && liquidity.books(order).stream()
+                                .allMatch(book -> scheduler.welcome(order, taker.work(), book))
                 ? surveyed
                 : colleagues.choose(taker, null);
     }
@@ -125,7 +126,9 @@ final class OrderPlanner {
         Terms terms = taker.terms();
         List<Offer> risky = lastRound.risky(order, taker.time(), sure);
         if (!risky.isEmpty()) {
-            List<Offer> safe = sure.stream().filter(offer -> Offer.on(offer.book(), risky) == null).toList();
+            List<Offer> safe = sure.stream()
+                    .filter(offer -> Offer.on(offer.book(), risky) == null)
+                    .toList();
             List<Offer> legs = new ArrayList<>(splitter.split(safe, terms, taker.size()));
             legs.addAll(splitter.split(risky, terms, taker.size() - Offer.size(legs)));
             return ChildPlanner.Round.of(legs);
@@ -159,7 +162,8 @@ final class OrderPlanner {
     /** For an immediate order that has nothing to take. */
     private void endOrWait(Order order, Taker taker, Colleagues.Choice choice, List<Step> steps) {
         long leftNs = taker.time().leftNs();
-        Step hidden = new Step.Wait(Step.Reason.HIDDEN_SIZE, taker.size(), taker.time().waitNs());
+        Step hidden = new Step.Wait(
+                Step.Reason.HIDDEN_SIZE, taker.size(), taker.time().waitNs());
         if (OrderWork.patient(order.terms())) {
             long forNs = Math.min(leftNs, taker.work().misses.nextTryNs(taker.nowNs()));
             steps.add(new Step.Wait(Step.Reason.NEW_SIZE, taker.size(), forNs));
@@ -169,10 +173,14 @@ final class OrderPlanner {
             }
         } else if ((leftNs > 0 && worthAnotherLook(order)) || (leftNs > LAST_LOOK_NS && offers.hasSizeToAwait(taker))) {
             steps.add(hidden);
-        } else if (order.unsettledChildren().stream().allMatch(child -> child.state().ended())) {
+        } else if (order.unsettledChildren().stream()
+                .allMatch(child -> child.state().ended())) {
             steps.add(
                     taker.time().waitNs() > 0 && awaitsFirstBook(order)
-                            ? new Step.Wait(Step.Reason.FIRST_BOOK, taker.size(), taker.time().waitNs())
+                            ? new Step.Wait(
+                                    Step.Reason.FIRST_BOOK,
+                                    taker.size(),
+                                    taker.time().waitNs())
                             : new Step.End(survey.shortfall(order, choice)));
         }
     }

@@ -6,11 +6,9 @@ import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Terms;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's {@link OrderWork} for each open order: which venues it may use now, and when it is next looked at. */

@@ -1,11 +1,8 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.VenueExpiry;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;

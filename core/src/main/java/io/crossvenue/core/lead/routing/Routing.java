@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.VenueExpiry;
 import io.crossvenue.core.lead.Leader;
@@ -19,7 +18,6 @@ import io.crossvenue.core.lead.resting.RestingPlacement;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -35,7 +33,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for one order at a time: it ends what must end, has the rest planned, and carries the plan out. It may be asked at any time. */
@@ -94,10 +91,13 @@ public final class Routing {
                 scheduler,
                 resting,
                 reserved,
-                new HeldBackOrders(liquidity, time, decisions.reviews), offers, colleagues,
+                new HeldBackOrders(liquidity, time, decisions.reviews),
+                offers,
+                colleagues,
                 time,
                 events);
-        planner = new OrderPlanner(proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
+        planner = new OrderPlanner(
+                proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 

@@ -22,7 +22,11 @@ sealed interface Step {
      * @param savingMicros what that saves the order
      * @param then null where the venue itself cancels them as the taker reaches them
      */
-    record Recall(Book book, List<Own> children, long savingMicros, @Nullable Wait then) implements Step {}
+    record Recall(
+            Book book,
+            List<Own> children,
+            long savingMicros,
+            @Nullable Wait then) implements Step {}
 
     /**
      * Keeps some of the order back.

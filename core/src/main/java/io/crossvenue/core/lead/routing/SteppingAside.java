@@ -55,8 +55,9 @@ final class SteppingAside {
         }
         proposals.propose(new OrderEdit.Annotate(
                 taker.number(),
-                "asked " + recall.children().size() + " of the desk's resting orders on " + recall.book().venue()
-                        + " to step aside, to save " + Dollars.moneyText(recall.savingMicros())));
+                "asked " + recall.children().size() + " of the desk's resting orders on "
+                        + recall.book().venue() + " to step aside, to save "
+                        + Dollars.moneyText(recall.savingMicros())));
     }
 
     boolean asked(String childId) {

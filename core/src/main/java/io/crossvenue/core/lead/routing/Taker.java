@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.market.Book;
 import io.crossvenue.core.lead.liquidity.VenueQueues;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;

@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the size within an order's limit that a round cannot use, and says why. */
@@ -26,7 +25,7 @@ final class UnusedSize {
     private final Offers offers;
 
     UnusedSize(Proposals proposals, Liquidity liquidity, Offers offers) {
- this.offers = offers;
+        this.offers = offers;
         this.proposals = proposals;
         this.liquidity = liquidity;
     }
@@ -35,9 +34,8 @@ final class UnusedSize {
      * All such size on each venue, summed by its cause. On a venue that has something to offer, a level counts only if the order
      * would have wanted it.
      */
-    List<PassedOver> levels(
-            Colleagues.Choice choice, List<Offer> legs) {
- Terms terms = choice.taker().terms();
+    List<PassedOver> levels(Colleagues.Choice choice, List<Offer> legs) {
+        Terms terms = choice.taker().terms();
         long limitCost = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT);
         boolean fallsShort = Offer.size(legs) < terms.size();
         List<PassedOver> levels = new ArrayList<>(0);
@@ -57,8 +55,7 @@ final class UnusedSize {
         return levels;
     }
 
-    private List<PassedOver> onBook(
-            Taker taker, Book book, @Nullable Offer offer, long costMost) {
+    private List<PassedOver> onBook(Taker taker, Book book, @Nullable Offer offer, long costMost) {
         Terms terms = taker.terms();
         Side side = taker.side();
         Ladder ladder = book.side(side.opposite());
@@ -110,7 +107,7 @@ final class UnusedSize {
 
     /** What keeps the order from the whole book, if anything does. */
     private @Nullable Why ruledOut(Taker taker, Book book) {
- Terms terms = taker.terms();
+        Terms terms = taker.terms();
         if (!terms.options().allows(book.venue())) {
             return Why.NOT_CHOSEN;
         } else if (terms.options().postOnly()) {

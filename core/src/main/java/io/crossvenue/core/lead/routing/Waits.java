@@ -117,9 +117,12 @@ final class Waits {
             waiting.priority = null;
         }
         // Colleagues who rested again while the order still wants the size behind them would have to step aside twice.
-        openCleared(order, waiting, venue -> waits.stream()
-                .flatMap(wait -> wait.wanted().stream())
-                .noneMatch(leg -> leg.venue().equals(venue)));
+        openCleared(
+                order,
+                waiting,
+                venue -> waits.stream()
+                        .flatMap(wait -> wait.wanted().stream())
+                        .noneMatch(leg -> leg.venue().equals(venue)));
     }
 
     /** Returns whether it waits for a change that nothing announces. */

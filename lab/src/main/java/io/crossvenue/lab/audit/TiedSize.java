@@ -1,0 +1,75 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.Parent.Child;
+import java.util.List;
+
+/**
+ * The size of one order that was out with its children until it was too late to reach some other venue. A child's size
+ * cannot be sent again until its venue has told of its end, since that might overfill the order.
+ */
+final class TiedSize {
+    /** How long an immediate order sends children, if its trader gave no time. */
+    private static final long WORK_FOR_MICROS = 5_000_000;
+
+    private final RunFacts run;
+    private final Parent parent;
+    private final long lastSendAt;
+
+    /** {@code other} is the venue that the size did not go to. */
+    TiedSize(RunFacts run, Parent parent, Line submit, VenueFacts other) {
+        this.run = run;
+        this.parent = parent;
+        long until = submit.workFor == Line.NEVER ? submit.ackedAt + WORK_FOR_MICROS : submit.tradesUntil();
+        lastSendAt = until - other.roundTripMicros();
+    }
+
+    /** Whether the child left when the other venue could no longer be reached. */
+    boolean sentTooLate(Child child) {
+        return sentAt(child) > lastSendAt;
+    }
+
+    /**
+     * The children that left in time and gave size back too late.
+     *
+     * @param endedShort an order that ended short is not excused for going back to a venue whose usual trip it had no time for
+     */
+    List<Child> children(boolean endedShort) {
+        return parent.children.stream()
+                .filter(child -> child.filled < child.size && !sentTooLate(child) && toldAt(child) >= lastSendAt)
+                .filter(child -> !endedShort || firstAtItsVenue(child) || heldUp(child))
+                .toList();
+    }
+
+    private boolean firstAtItsVenue(Child child) {
+        return parent.children.stream()
+                .noneMatch(other -> other.order.venue.equals(child.order.venue) && endedAt(other) < sentAt(child));
+    }
+
+    private boolean heldUp(Child child) {
+        return toldAt(child) - sentAt(child) > run.venue(child.order.venue).roundTripMicros();
+    }
+
+    /** When word of its end left its venue. A router that was slow to ask gets no more time than prompt queries would take. */
+    private long toldAt(Child child) {
+        VenueFacts venue = run.venue(child.order.venue);
+        Line done = child.done;
+        if (done == null) {
+            return Spans.FOR_EVER;
+        } else if (done.status.equals("lost")) {
+            return child.order.t + venue.statusLagAt(child.order.t);
+        }
+        long withheld = parent.requests(Line.Kind.WITHHELD, child.order.id).size();
+        long ifAskedPromptly = done.t + (1 + 2 * withheld) * venue.answerMicros();
+        return child.answeredAt == Long.MAX_VALUE
+                ? done.t
+                : Math.max(done.t, Math.min(child.answeredAt, ifAskedPromptly));
+    }
+
+    private static long endedAt(Child child) {
+        return child.done == null ? Spans.FOR_EVER : child.done.t;
+    }
+
+    private static long sentAt(Child child) {
+        return child.order.began == Line.NEVER ? child.order.t : child.order.began;
+    }
+}
