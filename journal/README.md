@@ -76,6 +76,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## HTTP, FIX, the command line and the console
 
+- [Cancel all, and cancel by the trader's own id](cancel-all.md)
 - [The slowest door](command-start.md)
 - [Room for operators](connection-room.md)
 - [What a person sees is what is sent](console-input.md)
@@ -84,6 +85,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One story for each FIX report](fix-reports.md)
 - [Continuing a stock FIX engine's session on any router](fix-sessions.md)
 - [The HTTP API: slow readers, large uploads and long exports](http-api.md)
+- [Leases](leases.md)
 - [Reads and streams from a router's own replica](own-replica-reads.md)
 - [The traders' FIX port](trader-fix.md)
 

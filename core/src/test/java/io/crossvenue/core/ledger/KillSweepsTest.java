@@ -3,6 +3,9 @@ package io.crossvenue.core.ledger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.cancel.MassCancel;
+import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskHistory;
@@ -153,6 +156,26 @@ class KillSweepsTest {
         sweepAll();
 
         assertThat(traders()).containsExactly("T");
+    }
+
+    @Test
+    void aCancelOfSixtyThousandOrdersGoesInSlicesAndOutlivesASnapshot() {
+        ledger.apply(new DeskCommand.SliceKills(true), 0);
+        submit("ann", 60_000);
+        Command cancel = new CancelCommand.CancelAll(
+                new MassCancel(OrderSelection.allOf("ann"), 0, 0), new ChangeDate(5, 5, -5, 0));
+
+        ledger.apply(cancel, 5);
+        ledger.apply(new DeskCommand.SweepKills(8), 5);
+        assertThat(ledger.orders().openCount()).isEqualTo(1 + 60_000 - 8);
+        ledger = new Ledger(ledger.ids(), ledger.frozenState().get(), order -> {});
+        submit("ann", 1);
+        assertThat(ledger.apply(cancel, 6)).as("a repeat").isFalse();
+        while (ledger.kills().pending()) {
+            ledger.apply(new DeskCommand.SweepKills(8), 6);
+        }
+
+        assertThat(traders()).containsExactly("T", "ann");
     }
 
     private void sweepAll() {

@@ -1,0 +1,49 @@
+# Cancel all, and cancel by the trader's own id
+
+**Problem.** In a trial of 0.4.0, a bot needed 14 calls to list and cancel 1,200 orders, and an order that was still on its way survived them. To cancel a submit whose outcome was unknown,
+it had to repeat that submit first, which could enter it.
+
+## Which orders a cancel-all covers
+
+Three things must hold together. An order that was acknowledged before the cancel goes. A submit that was decided before it and arrives later stays out.
+A cancel that is repeated or held up spares later orders, even on a shard that never saw its first attempt. The losers fell to counter-examples, and were not built.
+
+| Option | Why not |
+|---|---|
+| List the orders at the front, and cancel each | It misses submits in flight, and dies with its router. 60,000 orders would be 60,000 calls. |
+| Every order that is open when the cancel is applied | A shard that was down gets only the repeat, and cancels the bot's new quotes. |
+| Orders that entered before the cancel's date | A submit that was decided earlier, and entered while the cancel was held up, survives. |
+| The same, plus the 30 s that a submit may wait | It cancels 30 s of later orders. |
+| Each order keeps the time at which it was decided | Chosen. It is stored as a difference from the time of entry, behind a new flag. |
+
+The cancel is one log entry for each shard. It adds a sweep to those of the kill switches, so it has their pace, their nearest-first search and their survival of a failover, and it leaves a bar for 60 s.
+The bar keeps earlier submits out, and recognises a repeat by its source: the `Crossvenue-Decided` value, or the connection and the place on it.
+
+Dates err, so each doubt is settled towards cancelling. An order that is in the ledger is spared only if it was decided over 150 ms after the cancel. A submit is barred even if it is dated up to 10 ms after it.
+That would refuse a quoter who sends new orders as soon as the 202 comes, so the 202 waits until the cancel is 20 ms old. The cancels themselves do not wait.
+
+**A wrong guess.** The first version barred only submits dated no later than the cancel, and waited 10 ms. On real processes, a submit was sent on one connection and the cancel 1 ms later to another router, 300 times.
+Three orders survived, presumably because their dates came out in the wrong order. With the bar 10 ms longer, none of 300 did: 297 were cancelled, and three refused.
+
+## Bounds without refusals
+
+A cancel of orders that exist must not be refused for room, but bars and sweeps both take room.
+
+- Past 1,000 bars for a trader, the older half become one bar on all its orders, at the latest of their dates. That can refuse a submit that has been held up for 500 cancels, and never refuses a cancel.
+- Every decision about an order looks through the sweeps, so a trader has at most 32, and further cancels wait at the leader. Merging two sweeps was no option, since it would cancel orders that neither selects.
+- A new kill switch restarts the search for the orders nearest the market. Bots cancel too often for that, so while a cancel shares the pace with another sweep, every other step goes to the sweeps in turn.
+
+## Measured
+
+Three routers with two shards, six venues and the client shared three cores of a busy machine. Each figure is one run, and the venues' records gave the counts.
+
+| | Result |
+|---|---|
+| 60,000 resting orders in 200 contracts | 202 after 26 ms, and none left after 14.7 s |
+| The same, with shard 0's leader killed while 50,563 rested | None left after 13.7 s |
+| 1,500 times: cancel a contract's orders, then submit at the next router | No submit was refused. The cancel's answer took 21.5 ms at the median, against 12.1 ms in the first version. |
+
+## By the trader's own id
+
+The leader looks for the id as it does for a repeated submit, and either cancels the order or logs a bar, which the ledger checks. A bar lasts ten minutes by the log's times.
+A barred submit gets 409 and not 410, because 410 promises that no copy will ever enter, and the bar ends.

@@ -1,0 +1,36 @@
+# Leases
+
+**Problem.** In a trial of 0.4.0, a bot was killed, and 1,400 contracts filled in the next 30 s. Its orders must go when it dies, and must stay when only a router or a leader does.
+
+## What was weighed
+
+The losers were not built.
+
+| Option | Why not |
+|---|---|
+| Cancel when a socket closes | A router's death would cancel the orders of every bot that used it, and a bot that hangs keeps its socket. |
+| Log each renewal with its deadline | A renewal is an entry on every shard, so bots could swamp the log. An outage longer than the lease leaves the next leader only deadlines that have passed. |
+| Shard 0 keeps the leases, and tells the others of a lapse | With shard 0 down, a dead bot's orders would trade on. Each submit would need to know what shard 0 has. |
+| Every shard keeps each lease, and renewals stay in its leader's memory | Chosen. The log has only a lease's beginning, a new length and its lapse. |
+
+The price is that a new leader knows no renewal, and so gives each lease its whole length again. A bot that dies with a leader keeps its orders for that much longer.
+Shards can also disagree for a while, since one may lapse a lease while another has a new leader.
+
+## Time that must not count
+
+A leader that is stalled or cut off still has timers, and they fire before it reads the renewals that waited. So leases run by `ServedTime`, which moves only while a majority confirms the leader ten times a second.
+A gap between confirmations counts as 200 ms at most. The confirmations are asked for on a timer, and not one after another, or a long round trip between zones would slow the clock and make lapses late.
+
+A front waits 1.5 s for a shard that has no leader. A bot that waits for each answer would then miss a lease of 1 s on the healthy shards. So a renewal is answered within a quarter of its length, with 504 if a shard has yet to confirm it.
+
+## Keeping the log small
+
+A renewal with the same length logs nothing. One with a new length does, so a trader may make only 200 of those a second. Keeping a new length in memory alone was no option, because the next leader could lapse the lease by the old, shorter one.
+
+## Measured
+
+Three routers with two shards and six venues shared three cores of a busy machine. In 15 lapses of a 1 s lease, the venue's record showed the child as cancelled 16 to 107 ms after the lease was due.
+
+## What is left
+
+After most routers have rebooted, a front checks no key until every shard has had a leader, and so refuses renewals. A shard that has a leader counts that time against its leases. The error is towards cancelling.
