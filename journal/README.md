@@ -65,6 +65,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Where finished orders go](finished-orders.md)
 - [Going back to 0.3.0 forgets this release's children](going-back-to-an-earlier-release.md)
 - [The ledger's table of orders](order-table.md)
+- [Sizes in hundredths of a contract](sizes-in-hundredths.md)
 
 ## The desk
 
