@@ -84,6 +84,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Dating changes](dating-changes.md)
 - [How the command line dates a change](dating-commands.md)
 - [One story for each FIX report](fix-reports.md)
+- [Final answers over FIX: an epoch for each Logon](fix-epochs.md)
 - [Continuing a stock FIX engine's session on any router](fix-sessions.md)
 - [The HTTP API: slow readers, large uploads and long exports](http-api.md)
 - [Leases](leases.md)

@@ -1,4 +1,4 @@
-# A long replay of refused replacements holds a cancel back (open)
+# A long replay of refused replacements holds a cancel back
 
 **Found by** a model-run tester of FIX replays, on real processes with two busy cores.
 
@@ -10,3 +10,5 @@
 The cancel is late and not lost, and HTTP does not wait for that session.
 
 **Test.** `LongReplayTest.andOnceTheyAreUsedUp` is expected to fail. The test before it is the control.
+
+**Since then** [epochs have replaced tombstones](../fix-epochs.md), a replay is read on, and `LongReplayTest` passes unmarked.

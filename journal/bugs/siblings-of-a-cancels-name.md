@@ -20,3 +20,5 @@ A replay then [held a cancel back for three minutes](long-replay-holds-a-cancel.
 That tester also found two ways in which a status request by a successful cancel's name now got reason 0: if the cancel had crossed a refusal and was resent, or had once been refused itself. Both are mended.
 
 **Test.** `CancelsNameTest`, where the status request's case is expected to fail. The first tester's scripts passed on real processes, but for that case.
+
+**Since then** [a cancel's ClOrdID is used once](../fix-epochs.md), which also mends the status request.

@@ -1,20 +1,21 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One cancel, until it is saved or refused. The order's own reports tell the rest. */
-record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, Turn turn) {
+record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, RequestSlot slot) {
+    /** A name that no order is known to have is looked up first, or a held-up call could end a later order with that name. */
     void start() {
-        if (message.origin().replayed()) {
+        boolean found = subject.named() instanceof OrderRef.ById
+                || (subject.known() == Subject.Root.ORDER && subject.named().equals(subject.root()))
+                || request.sessionContext().reportedOrders().get(subject.named()) != null;
+        if (message.origin().replayed() || !found) {
             lookUp();
         } else {
             send(subject.named());
@@ -39,9 +40,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     private void send(OrderRef target) {
         SessionContext context = request.sessionContext();
         if (!reporter().expectCancel(target, message)) {
-            finish(
-                    target,
-                    Objects.requireNonNull(context.reportedOrders().get(target)).order());
+            finish(target);
             return;
         }
         context.calls()
@@ -54,45 +53,26 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
                         message.origin().resent(),
                         accepted -> {
                             reporter().cancelSaved(target, message, accepted.order());
-                            finish(target, accepted.order());
+                            finish(target);
                         },
                         (refusal, inDoubt) -> {
                             if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
-                                turn.stepAside().run();
+                                slot.release().run();
                             }
                             afterReports(target, () -> refused(target, refusal));
                         });
     }
 
-    /** The order's reports answer it. If it came too late or behind another, the order does not keep its ClOrdID. */
-    private void finish(OrderRef target, Order order) {
-        turn.stepAside().run();
-        afterReports(target, () -> {
-            if (!message.origin().id().equals(order.timeline().cancelId())) {
-                keepName(new OrderRef.ById(order.id()));
-            }
-            turn.done().run();
-        });
-    }
-
-    private void keepName(@Nullable ReportedOrder reported, Refusal refusal) {
-        if (reported != null) {
-            keepName(new OrderRef.ById(reported.order().id()));
-        } else if (!Answers.meansUnknown(refusal)) {
-            keepName(subject.root());
-        }
-    }
-
-    private void keepName(OrderRef order) {
-        SessionContext context = request.sessionContext();
-        context.keepRefusedName(context.ownKey(message), order);
+    /** The order's reports answer it. */
+    private void finish(OrderRef target) {
+        slot.release().run();
+        afterReports(target, slot.done());
     }
 
     private void refused(OrderRef target, Refusal refusal) {
         SessionContext context = request.sessionContext();
         if (!reporter().dropCancel(target, message)) {
-            keepName(subject.root());
-            turn.done().run();
+            slot.done().run();
         } else if (refusal.kind() == Refusal.Kind.NOT_FOUND && target instanceof OrderRef.ByKey) {
             lookUp();
         } else {
@@ -105,22 +85,24 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     }
 
     /**
-     * A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if unsaved. A passing
-     * one is not noted at all, since it says nothing of what the name meant.
+     * A cancel that is replayed after all can do no harm to its own order, so its refusal is told even if it cannot be saved.
+     * That there is no such order is not told then, since the trader might give the name to one that the replay would end.
      */
     private void refuse(@Nullable ReportedOrder reported, Refusal refusal) {
         if (ClusterRequests.passing(refusal)) {
             tell(reported, refusal);
         } else {
-            request.refuse(reported, refusal, turn.andOnceDone(() -> keepName(reported, refusal)), null);
+            Refusal ifUnsaved = reported == null && Answers.rulesOut(refusal) ? Checkpoints.unsaved() : refusal;
+            request.refuse(subject, reported, refusal, slot, () -> {
+                slot.release().run();
+                reporter().afterReports(reported, () -> tell(reported, ifUnsaved));
+            });
         }
     }
 
-    /** A passing refusal sends the engine to another router, so it does not wait for its name to be saved. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
         request.sessionContext().answers().rejectChange(message, reported, refusal);
-        keepName(reported, refusal);
-        turn.done().run();
+        slot.done().run();
     }
 
     private Reporter reporter() {

@@ -1,6 +1,6 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.RequestTurns.Turn;
+import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
@@ -72,28 +72,31 @@ record ChangeRequest(
     void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {
         sessionContext
                 .calls()
-                .change(
-                        () -> sessionContext.finder().findOrKeepOut(subject, origin()),
-                        origin().resent(),
-                        order -> {
-                            if (subject.isNamedByItsCancel(order)) {
-                                sessionContext.afterTradersTick(() -> found.accept(order));
-                            } else {
-                                found.accept(order);
-                            }
-                        },
-                        (refusal, inDoubt) -> sessionContext.afterTradersTick(() -> refused.accept(refusal)));
+                .change(() -> find(subject), origin().resent(), found, (refusal, inDoubt) -> refused.accept(refusal));
+    }
+
+    /** A resent cancel may have taken effect by a name that has lapsed since. Its order then has the cancel's own ClOrdID. */
+    private CompletableFuture<Order> find(Subject subject) {
+        OrderFinder finder = sessionContext.finder();
+        return message instanceof ApplicationRequest.Cancel && origin().resent()
+                ? finder.orCancelledBy(finder.findOrRuleOut(subject), sessionContext.ownKey(message))
+                : finder.findOrRuleOut(subject);
     }
 
     /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */
-    void refuse(@Nullable ReportedOrder reported, Refusal refusal, Turn turn, @Nullable Runnable unsaved) {
+    void refuse(
+            Subject subject, @Nullable ReportedOrder reported, Refusal refusal, RequestSlot slot, Runnable unsaved) {
         Runnable tell = () -> {
-            turn.stepAside().run();
+            slot.release().run();
             sessionContext.reporter().afterReports(reported, () -> {
                 sessionContext.answers().rejectChange(message, reported, refusal);
-                turn.done().run();
+                slot.done().run();
             });
         };
-        sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved == null ? tell : unsaved);
+        if (reported == null && Answers.rulesOut(refusal)) {
+            sessionContext.ruleOut(origin(), subject, tell, unsaved);
+        } else {
+            sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved);
+        }
     }
 }

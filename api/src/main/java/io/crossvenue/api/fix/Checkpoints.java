@@ -3,6 +3,7 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Logon;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSession.Checkpoint;
 import io.crossvenue.core.session.StreamPosition;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * waits for it to be saved. Only a refusal may, because a replay must not enter an order that its trader thinks is dead.
  */
 final class Checkpoints {
+    /** Stands for a message whose replay could change nothing. */
+    static final long NO_MESSAGE = 0;
+
     private static final long CONFIRM_AFTER_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long CONFIRM_WAIT_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -35,6 +39,11 @@ final class Checkpoints {
     private final long firstWanted;
     /** How many requests with each of the trader's numbers have no answer yet. */
     private NavigableMap<Long, Integer> unanswered = new TreeMap<>();
+
+    /** The highest number that the trader is known to have sent before it could read any answer to its replay. */
+    private long replayEnd;
+    /** The first replayed message whose refusal binds the rest of that replay. */
+    private long firstBinding = Long.MAX_VALUE;
 
     private Checkpoint origin;
     private Checkpoint confirmed;
@@ -54,6 +63,8 @@ final class Checkpoints {
     private final NavigableSet<Long> refusalsWaiting = new TreeSet<>();
 
     private boolean refusingSaved;
+    /** A request has been dropped unanswered, and the next connection will ask for it. */
+    private boolean leftToAReplay;
     /** Another connection has the session, so nothing more of this one is saved. */
     private boolean displaced;
 
@@ -65,6 +76,7 @@ final class Checkpoints {
         this.saver = saver;
         this.id = was.id();
         this.connection = connection;
+        replayEnd = logon.sequence();
         recoversItself = logon.reset() || logon.hasCursor();
         if (logon.restarts()) {
             origin = withOpenOrders(was.confirmed().renumbered());
@@ -73,13 +85,15 @@ final class Checkpoints {
             origin = was.origin();
             confirmed = lastRead(was, nextExpected);
             boolean readOn = nextExpected == 0 ? was.connection() != 0 : nextExpected > was.nextOut();
-            refusedEarlier = was.refusing() && readOn
-                    ? RefusedNumbers.through(logon.sequence())
-                    : new RefusedNumbers(was.refusedThrough(), was.refused());
+            refusedEarlier = new RefusedNumbers(was.refusedThrough(), was.refused());
             if (logon.sequence() < confirmed.nextIn() || logon.sequence() < refusedEarlier.last()) {
                 // The engine has lost numbers, so ours for its messages mean nothing.
                 confirmed = new Checkpoint(1, confirmed.nextOut(), confirmed.cursor());
                 refusedEarlier = RefusedNumbers.through(logon.sequence());
+            } else if (logon.hasCursor() || (was.refusing() && readOn)) {
+                // After a cursor the gap is not asked for, so its orders may be called unknown without having been
+                // seen.
+                refusedEarlier = refusedEarlier.andThrough(logon.sequence());
             }
         }
         refused = refusedEarlier.copy();
@@ -158,6 +172,16 @@ final class Checkpoints {
         return began(sequence);
     }
 
+    /** The trader has replayed this message. */
+    void replayed(long sequence) {
+        replayEnd = Math.max(replayEnd, sequence);
+    }
+
+    /** Until the whole replay has been answered, the next one includes this message again. */
+    void replayWithTheRest(long sequence) {
+        firstBinding = Math.min(firstBinding, sequence);
+    }
+
     void changed() {
         saver.saveSoon(this);
         if (!confirming) {
@@ -185,6 +209,8 @@ final class Checkpoints {
         confirmed = origin;
         asked = null;
         unanswered = new TreeMap<>();
+        replayEnd = 0;
+        firstBinding = Long.MAX_VALUE;
         refusedEarlier = RefusedNumbers.through(0);
         refused = RefusedNumbers.through(0);
         saver.saveNow(this, saved -> {});
@@ -218,15 +244,41 @@ final class Checkpoints {
 
     /** Refuses a message once every router will know not to act on its replay. If that cannot be saved, it may not. */
     void refuse(long sequence, Runnable refusal, Runnable otherwise) {
-        long number = Math.min(sequence, session.nextIn()); // It may be from before a reset.
+        if (refusingSaved) {
+            refused.add(numberOf(sequence));
+            refusal.run();
+        } else {
+            refuseOnceSaved(numberOf(sequence), refusal, otherwise);
+        }
+    }
+
+    /**
+     * The same for the answer that no order has a name, which always waits. No replay may then enter an earlier order with
+     * that name, nor take this request for one about a later order.
+     */
+    void ruleOut(long sequence, Runnable answer, Runnable otherwise) {
+        refuseOnceSaved(numberOf(sequence), () -> (leftToAReplay ? otherwise : answer).run(), otherwise);
+    }
+
+    /** Why an answer of {@link #ruleOut} cannot be given. */
+    static Refusal unsaved() {
+        return new Refusal(Refusal.Kind.UNAVAILABLE, "no order has this name now, but that answer could not be saved");
+    }
+
+    void leftToAReplay() {
+        leftToAReplay = true;
+    }
+
+    /** The message may be from before a reset. */
+    private long numberOf(long sequence) {
+        return Math.min(sequence, session.nextIn());
+    }
+
+    private void refuseOnceSaved(long number, Runnable refusal, Runnable otherwise) {
         Runnable tell = () -> {
             refused.add(number);
             refusal.run();
         };
-        if (refusingSaved) {
-            tell.run();
-            return;
-        }
         refusalsWaiting.add(number);
         saver.saveNow(this, saved -> {
             refusalsWaiting.remove(number);
@@ -278,6 +330,9 @@ final class Checkpoints {
 
     private Checkpoint now() {
         long nextIn = unanswered.isEmpty() ? session.nextIn() : unanswered.firstKey();
+        if (nextIn <= replayEnd) {
+            nextIn = Math.min(nextIn, Math.max(firstBinding, confirmed.nextIn()));
+        }
         return new Checkpoint(nextIn, Math.max(confirmed.nextOut(), session.lastReport() + 1), cursor);
     }
 }

@@ -27,7 +27,7 @@ final class ClientConnection implements SessionApplication {
     private final Host host;
     private final Front front;
     private final ConnectionCounts counts;
-    private final Room room;
+    private final FixConnections connections;
     private final long id;
     private final Consumer<ClientConnection> left;
     private final AcceptorSession session;
@@ -41,9 +41,10 @@ final class ClientConnection implements SessionApplication {
     private @Nullable Checkpoints checkpoints;
     private @Nullable TradingSession trading;
 
-    ClientConnection(Host host, Room room, ConnectionCounts counts, long id, Consumer<ClientConnection> left) {
-        ApiThread apiThread = room.apiThread;
-        this.room = room;
+    ClientConnection(
+            Host host, FixConnections connections, ConnectionCounts counts, long id, Consumer<ClientConnection> left) {
+        ApiThread apiThread = connections.apiThread;
+        this.connections = connections;
         this.host = host;
         this.front = apiThread.front();
         this.counts = counts;
@@ -70,7 +71,7 @@ final class ClientConnection implements SessionApplication {
         String hash = Keys.hash(logon.key());
         Trader known = front.desk().traderWithKeyHash(hash);
         if (known == null && !front.ready()) {
-            room.logonFailedForTheCluster();
+            connections.logonFailedForTheCluster();
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router is not ready; try another");
         }
         if (known == null || !known.name().equals(logon.trader())) {
@@ -81,13 +82,13 @@ final class ClientConnection implements SessionApplication {
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
-        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), room.timing())
-                .whenComplete((was, failure) -> tasks.run(() -> {
+        front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
+                .whenComplete((opened, failure) -> tasks.run(() -> {
                     if (failure == null) {
-                        start = nextExpected -> startTrading(known, logon, was, nextExpected);
+                        start = nextExpected -> startTrading(known, logon, opened, nextExpected);
                         session.accept(logon);
                     } else {
-                        room.logonFailedForTheCluster();
+                        connections.logonFailedForTheCluster();
                         session.end("this router cannot open the session; try another: "
                                 + ClusterRequests.refusalIn(failure).detail());
                     }
@@ -99,9 +100,9 @@ final class ClientConnection implements SessionApplication {
         return start.applyAsLong(nextExpected);
     }
 
-    private long startTrading(Trader known, Logon logon, FixSession was, long nextExpected) {
-        Checkpoints resumed = new Checkpoints(tasks, room.saver, was, id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, room);
+    private long startTrading(Trader known, Logon logon, Front.OpenedSession opened, long nextExpected) {
+        Checkpoints resumed = new Checkpoints(tasks, connections.saver, opened.was(), id, logon, nextExpected);
+        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, opened.epoch(), connections);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
@@ -171,7 +172,7 @@ final class ClientConnection implements SessionApplication {
             trading.close();
         }
         if (checkpoints != null) {
-            room.saver.saveNow(checkpoints, saved -> {});
+            connections.saver.saveNow(checkpoints, saved -> {});
         }
         if (!trader.isEmpty()) {
             counts.removeSession(trader);

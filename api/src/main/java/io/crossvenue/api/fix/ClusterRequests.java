@@ -49,7 +49,7 @@ final class ClusterRequests {
         };
     }
 
-    /** A name that may be lost is searched for like any that is not found. The tombstone at the end brings the doubt back. */
+    /** A name that may be lost is searched for like any that is not found. The leader, which is asked last, brings the doubt back. */
     static Refusal refusalIn(Throwable failure) {
         if ((failure instanceof CompletionException ? failure.getCause() : failure) instanceof Refusal refusal) {
             return refusal.kind() == Refusal.Kind.MAY_BE_LOST

@@ -19,21 +19,23 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FixAcceptor implements AutoCloseable {
     private final Host host;
-    private final List<Room> rooms;
+    private final List<FixConnections> threads;
     private final ConnectionCounts counts;
     private final RandomGenerator random;
     private final FixPort port;
-    private int nextRoom;
+    private int nextThread;
 
     private FixAcceptor(Host host, List<ApiThread> apiThreads, Address address, @Nullable Tls tls, int connectionsMax) {
         this.host = host;
         counts = new ConnectionCounts(connectionsMax);
         random = host.newRandom();
-        rooms = apiThreads.stream().map(apiThread -> new Room(host, apiThread)).toList();
+        threads = apiThreads.stream()
+                .map(apiThread -> new FixConnections(host, apiThread))
+                .toList();
         Network network = host.network(tls);
         List<Loop> loops = apiThreads.stream().map(ApiThread::loop).toList();
         port = new FixPort(host, apiThreads.get(0), address, at -> network.listen(loops, at, Door::new));
-        rooms.forEach(room -> room.apiThread.loop().execute(() -> room.open(port)));
+        threads.forEach(connections -> connections.apiThread.loop().execute(() -> connections.open(port)));
     }
 
     /** Binds before it returns. Call it from outside any loop. */
@@ -55,14 +57,16 @@ public final class FixAcceptor implements AutoCloseable {
     @Override
     public void close() {
         port.stop();
-        rooms.forEach(
-                room -> room.apiThread.loop().execute(() -> room.empty("this router is stopping; connect to another")));
+        threads.forEach(connections -> connections
+                .apiThread
+                .loop()
+                .execute(() -> connections.empty("this router is stopping; connect to another")));
     }
 
-    private synchronized Room nextRoom() {
-        Room room = rooms.get(nextRoom);
-        nextRoom = (nextRoom + 1) % rooms.size();
-        return room;
+    private synchronized FixConnections nextThread() {
+        FixConnections connections = threads.get(nextThread);
+        nextThread = (nextThread + 1) % threads.size();
+        return connections;
     }
 
     private synchronized long newConnectionId() {
@@ -73,9 +77,9 @@ public final class FixAcceptor implements AutoCloseable {
     private final class Door implements Connection.Handler {
         @Override
         public void opened(Connection connection) {
-            Room room = nextRoom();
-            ClientConnection client = new ClientConnection(host, room, counts, newConnectionId(), left -> {
-                room.clients.remove(left);
+            FixConnections connections = nextThread();
+            ClientConnection client = new ClientConnection(host, connections, counts, newConnectionId(), left -> {
+                connections.clients.remove(left);
                 counts.removeConnection(left.evict());
             });
             if (!counts.addConnection(client.evict())) {
@@ -83,8 +87,8 @@ public final class FixAcceptor implements AutoCloseable {
                 connection.close();
                 return;
             }
-            room.apiThread.loop().execute(() -> room.clients.add(client));
-            connection.moveTo(room.apiThread.loop(), client.session());
+            connections.apiThread.loop().execute(() -> connections.clients.add(client));
+            connection.moveTo(connections.apiThread.loop(), client.session());
         }
 
         @Override

@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
@@ -42,13 +43,16 @@ final class LeftCancels {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void attempt(OrderFinder finder, Cancel cancel, Subject subject) {
         String cancelId = cancel.request().origin().id();
-        finder.findOrKeepOut(subject, cancel.request().origin())
+        finder.findOrRuleOut(subject)
                 .thenCompose(order -> cancel.meantAnother().test(order)
                         ? CompletableFuture.completedFuture(null)
                         : finder.front().cancel(finder.trader(), new OrderRef.ById(order.id()), cancelId))
                 .whenComplete((unused, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
-                    if (refusal != null && ClusterRequests.passing(refusal)) {
+                    // Only a search that found nothing is superseded, and the later Logon keeps this one's orders out.
+                    if (refusal != null
+                            && ClusterRequests.passing(refusal)
+                            && refusal.code() != RefusalCode.SUPERSEDED) {
                         loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));
                     } else {
                         byTrader.computeIfPresent(finder.trader().name(), (name, n) -> n == 1 ? null : n - 1);

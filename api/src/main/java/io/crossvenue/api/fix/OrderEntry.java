@@ -1,6 +1,5 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.ReportedOrders;
@@ -29,6 +28,7 @@ final class OrderEntry {
     private final ApplicationRequest.NewOrder request;
     private final Origin origin;
     private final OrderKey key;
+    private final long token;
     private final FixOrigin message;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
@@ -40,14 +40,18 @@ final class OrderEntry {
     private boolean toldPending;
     private boolean givenUp;
 
-    /** The token differs from that of every other message. */
+    /** The token differs from that of every other message. One that may have been sent before does not keep it. */
     OrderEntry(SessionContext sessionContext, ApplicationRequest.NewOrder request, OrderKey key, long token) {
         this.sessionContext = sessionContext;
         this.request = request;
         this.key = key;
+        this.token = token;
 
         origin = request.origin();
-        message = new FixOrigin(token, origin.staleAtMicros(), origin.address().fields());
+        message = new FixOrigin(
+                origin.resent() ? 0 : token,
+                origin.staleAtMicros(),
+                origin.address().fields());
         inDoubt = origin.resent();
     }
 
@@ -58,7 +62,7 @@ final class OrderEntry {
     }
 
     long token() {
-        return message.token();
+        return token;
     }
 
     /** A cancel is waiting, so no new attempt is made. The result completes once the outcome is known. */
@@ -72,9 +76,9 @@ final class OrderEntry {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    void start(Turn turn) {
-        known.thenRun(turn.stepAside());
-        answered.thenRun(turn.done());
+    void start(RequestSlot slot) {
+        known.thenRun(slot.release());
+        answered.thenRun(slot.done());
         Terms terms;
         try {
             Terms stated = request.orderFields().terms();
@@ -88,11 +92,11 @@ final class OrderEntry {
     }
 
     private void attempt(Terms terms) {
-        if (sessionContext.checkpoints().mayHaveRefused(origin.sequence())) {
+        if (sessionContext.mayHaveRefused(origin, key)) {
             // The trader may think this order dead, so it is not entered.
-            setTombstone(terms, stale(terms), "its terms differ");
+            ruleOut(terms, stale(terms), "its terms differ");
         } else if (givenUp) {
-            setTombstone(
+            ruleOut(
                     terms,
                     new Refusal(Refusal.Kind.NOT_ALLOWED, "its cancel came before it could be entered"),
                     "its terms differ");
@@ -102,43 +106,51 @@ final class OrderEntry {
     }
 
     /** Rejects an order of which another router, or an earlier attempt, may still hold a copy. */
-    private void setTombstone(Terms terms, Refusal why, String whyNot) {
+    private void ruleOut(Terms terms, Refusal why, String whyNot) {
         sessionContext
                 .calls()
-                .call(
-                        () -> sessionContext.front().setTombstone(key, terms, origin.copiesStaleAtMicros()),
-                        order -> found(order, whyNot),
-                        refusal -> {
-                            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                                reject(why);
-                            } else if (ClusterRequests.passing(refusal)) {
-                                keepTrying(terms);
-                            } else {
-                                rejectMessage(Answers.NOT_ACCEPTED, refusal);
-                            }
-                        });
+                .call(() -> sessionContext.finder().ruleOut(key, terms), order -> found(order, whyNot), refusal -> {
+                    if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                        refuse(terms, () -> reject(why));
+                    } else if (ClusterRequests.passing(refusal)) {
+                        keepTrying(terms);
+                    } else {
+                        rejectMessage(Answers.NOT_ACCEPTED, refusal);
+                    }
+                });
     }
 
     private void submit(Terms terms) {
-        sessionContext.calls().call(() -> sessionContext.front().submit(key, terms), this::accepted, refusal -> {
-            Runnable rejectMessage = () -> refuse(
-                    terms,
-                    () -> rejectMessage(
-                            ClusterRequests.passing(refusal) ? Answers.NOT_AVAILABLE : Answers.NOT_ACCEPTED, refusal));
-            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                reject(stale(terms));
-            } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
-                rejectMessage(Answers.NOT_ACCEPTED, refusal);
-            } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
-                keepTrying(terms, waitAfter(refusal));
-            } else if (ClusterRequests.passing(refusal)) {
-                rejectMessage.run();
-            } else if (inDoubt) {
-                setTombstone(terms, refusal, refusal.detail());
-            } else {
-                lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
-            }
-        });
+        Front front = sessionContext.front();
+        LogonEpoch epoch = sessionContext.finder().epoch();
+        sessionContext
+                .calls()
+                .call(
+                        () -> epoch.call(
+                                current -> front.submit(key, terms, front.now().in(current))),
+                        this::accepted,
+                        refusal -> {
+                            Runnable rejectMessage = () -> refuse(
+                                    terms,
+                                    () -> rejectMessage(
+                                            ClusterRequests.passing(refusal)
+                                                    ? Answers.NOT_AVAILABLE
+                                                    : Answers.NOT_ACCEPTED,
+                                            refusal));
+                            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                                reject(stale(terms));
+                            } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
+                                rejectMessage(Answers.NOT_ACCEPTED, refusal);
+                            } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
+                                keepTrying(terms, waitAfter(refusal));
+                            } else if (ClusterRequests.passing(refusal)) {
+                                rejectMessage.run();
+                            } else if (inDoubt) {
+                                ruleOut(terms, refusal, refusal.detail());
+                            } else {
+                                lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
+                            }
+                        });
     }
 
     private Refusal stale(Terms terms) {
@@ -202,15 +214,11 @@ final class OrderEntry {
         tasks.later(waitNs, () -> due.complete(true));
     }
 
-    private CompletableFuture<Order> named() {
-        return sessionContext.front().order(sessionContext.trader(), new OrderRef.ByKey(key));
-    }
-
     private void lookUp(Refusal refusal, Runnable unknown, Runnable unanswered) {
         sessionContext
                 .calls()
                 .call(
-                        this::named,
+                        () -> sessionContext.finder().read(key),
                         order -> found(order, refusal.detail()),
                         failure -> (ClusterRequests.passing(failure) ? unanswered : unknown).run());
     }
@@ -244,6 +252,7 @@ final class OrderEntry {
         if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
             sessionContext.host().count(FixEvent.STALE_REQUEST);
         }
+        sessionContext.replayRefusals().add(origin, new OrderRef.ByKey(key));
         reject(sessionContext, request, refusal);
         finish();
     }

@@ -1,164 +1,100 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.front.Front;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
-record OrderFinder(Front front, Trader trader, RefusedNameSaver refusedNames) {
-    /** It never fails. */
-    CompletableFuture<Subject> trace(OrderRef ref) {
+record OrderFinder(Front front, Trader trader, LogonEpoch epoch, OwnOrders own) {
+    /** It never fails. {@code otherwise} is what the session knows of the name in case no order has it. */
+    CompletableFuture<Subject> trace(OrderRef ref, Subject.Root otherwise) {
         return front.order(trader, ref)
-                .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), true))
-                .exceptionally(failure -> new Subject(ref, ref, !isPassing(failure)));
+                .thenApply(order -> new Subject(ref, new OrderRef.ByKey(order.key()), Subject.Root.ORDER, true))
+                .exceptionally(failure ->
+                        new Subject(ref, ref, otherwise, !ClusterRequests.passing(ClusterRequests.refusalIn(failure))));
     }
 
-    private static boolean isPassing(Throwable failure) {
-        return ClusterRequests.passing(ClusterRequests.refusalIn(failure));
-    }
-
-    /**
-     * The order that a request means. A trader takes "unknown order" as final, so this fails with {@code NOT_FOUND} only
-     * once nothing that was sent before the request, and is still held up somewhere, can take any of its names.
-     */
-    CompletableFuture<Order> findOrKeepOut(Subject subject, Origin origin) {
-        boolean indirect = !subject.root().equals(subject.named());
-        List<Supplier<CompletableFuture<Order>>> steps = new ArrayList<>();
-        steps.add(() -> front.order(trader, subject.named()));
-        if (indirect) {
-            steps.add(() -> keepOutIfCancelled(subject.named(), origin));
-            steps.add(() -> front.order(trader, subject.root()));
-        }
-        if (!subject.sentHere() && subject.root() instanceof OrderRef.ByKey root) {
-            steps.add(() -> cancelledBy(root.key(), origin));
-            steps.add(() -> failIfRefused(root.key(), origin));
-        }
-        steps.add(() -> keepOut(subject.root(), origin));
-        if (indirect) {
-            steps.add(() -> keepOut(subject.named(), origin));
-        }
-        return firstOf(steps);
+    /** The order that has this ClOrdID now, as its own, a replacement's or a cancel's. */
+    CompletableFuture<Order> read(OrderKey key) {
+        return orElse(front.order(trader, new OrderRef.ByKey(key)), () -> cancelledBy(key));
     }
 
     /**
-     * The order that a cancel with this ClOrdID ended. The name may since have gone to a refused change, or to a held-up order.
-     * A status request keeps none out: engines poll by this name, and would use up the tombstones that their replays need.
+     * The order that a request means. Otherwise it fails once nothing that was sent earlier can give an order that name: with
+     * {@code CONFLICT} if the trader may mean a live order by it all the same, and else with {@code NOT_FOUND}.
      */
-    private CompletableFuture<Order> cancelledBy(OrderKey key, Origin origin) {
-        return endedBy(key, key.clientOrderId())
-                .thenCompose(old -> orElse(
-                        origin.type().equals("H") ? notFound() : tryToKeepOut(new OrderRef.ByKey(key), origin),
-                        () -> unlessRefusedForAnother(key, old)));
+    CompletableFuture<Order> findOrRuleOut(Subject subject) {
+        if (subject.root().equals(subject.named()) || !(subject.named() instanceof OrderRef.ByKey named)) {
+            return findRoot(subject);
+        }
+        return orCancelledBy(orElse(front.order(trader, named), () -> findRoot(subject)), named.key())
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.CONFLICT
+                                ? untraceable(named.key())
+                                : failure));
     }
 
-    private CompletableFuture<Order> endedBy(OrderKey key, String cancelId) {
-        return front.order(trader, new OrderRef.ByKey(key.ofCancel(cancelId)));
-    }
-
-    private CompletableFuture<Order> unlessRefusedForAnother(OrderKey key, Order old) {
-        return refusedNames
-                .find(key)
-                .thenCompose(name -> front.order(trader, name.order())
-                        .thenApply(other -> other.id().equals(old.id()) ? null : name))
-                .handle((name, failure) -> {
-                    if (name != null) {
-                        throw ambiguous(name);
-                    }
-                    return old;
-                });
-    }
-
-    /**
-     * The trader may mean the refused request's order, or a new one that was given the same ClOrdID and is held up. No router
-     * can tell which, so the first is neither changed nor called unknown.
-     */
-    private static Refusal ambiguous(RefusedNames.Name name) {
+    /** This promises nothing of the name, since a replay could still trace its request to an order. */
+    private static Refusal untraceable(OrderKey name) {
         return new Refusal(
-                Refusal.Kind.CONFLICT,
-                "no order has ClOrdID " + name.key().clientOrderId() + ". It was that of a refused change of "
-                        + describe(name.order())
-                        + ", which is unchanged; give the order's OrderID(37) or a ClOrdID that was accepted");
+                Refusal.Kind.NOT_ALLOWED,
+                "ClOrdID " + name.clientOrderId()
+                        + " is that of a request whose order was not found; give the order's OrderID(37)");
     }
 
-    private CompletableFuture<Order> failIfRefused(OrderKey key, Origin origin) {
-        return refusedNames
-                .find(key)
-                .<Order>thenApply(name -> {
-                    throw ambiguous(name);
-                })
-                .exceptionallyCompose(failure -> isNotFound(failure)
-                        ? notFound()
-                        : firstOf(List.of(
-                                () -> cancelledByAnEarlierCopy(key, origin),
-                                () -> keepOutIfCancelled(new OrderRef.ByKey(key), origin),
-                                () -> CompletableFuture.failedFuture(failure))));
+    /** If the search has ruled its name out, this gives the order that a cancel with the other ClOrdID was for, if any. */
+    CompletableFuture<Order> orCancelledBy(CompletableFuture<Order> search, OrderKey cancel) {
+        return search.exceptionallyCompose(failure -> Answers.rulesOut(ClusterRequests.refusalIn(failure))
+                ? orElse(cancelledBy(cancel), () -> search)
+                : search);
     }
 
-    /** A resent cancel, or one that a status request names, may have taken effect while the refused name still served. */
-    private CompletableFuture<Order> cancelledByAnEarlierCopy(OrderKey key, Origin origin) {
-        boolean namesACancel = origin.type().equals("H") || (origin.type().equals("F") && origin.resent());
-        return namesACancel ? endedBy(key, origin.id()) : notFound();
+    private CompletableFuture<Order> cancelledBy(OrderKey cancel) {
+        return front.order(trader, new OrderRef.ByKey(cancel.ofCancel(cancel.clientOrderId())));
     }
 
-    private static String describe(OrderRef order) {
-        return order instanceof OrderRef.ByKey byKey
-                ? "ClOrdID " + byKey.key().clientOrderId()
-                : "order " + ((OrderRef.ById) order).orderId();
-    }
-
-    /** A new order that was given another request's name must not outlive a cancel, which goes on even if this fails. */
-    private CompletableFuture<Order> keepOutIfCancelled(OrderRef ref, Origin origin) {
-        return origin.type().equals("F") ? tryToKeepOut(ref, origin) : notFound();
-    }
-
-    private CompletableFuture<Order> tryToKeepOut(OrderRef ref, Origin origin) {
-        return keepOut(ref, origin).exceptionallyCompose(failure -> notFound());
+    /** As {@link Front#ruleOut}, for a request's own ClOrdID. */
+    CompletableFuture<Order> ruleOut(OrderKey key, @Nullable Terms terms) {
+        return epoch.callAfterAll(current -> front.ruleOut(current, key, terms, null));
     }
 
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */
-    private CompletableFuture<Order> keepOut(OrderRef ref, Origin origin) {
-        return ref instanceof OrderRef.ByKey byKey ? keepOut(byKey.key(), origin) : notFound();
-    }
-
-    /** The order that has this name. Otherwise {@code NOT_FOUND}, once no message up to this one can give it to an order. */
-    CompletableFuture<Order> keepOut(OrderKey key, Origin origin) {
-        return front.setTombstone(key, null, origin.copiesStaleAtMicros())
-                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
-                        ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NEVER_ENTERED ? unknown() : failure));
-    }
-
-    /** Takes each step once those before it have found nothing. */
-    private static CompletableFuture<Order> firstOf(List<Supplier<CompletableFuture<Order>>> steps) {
-        CompletableFuture<Order> found = notFound();
-        for (Supplier<CompletableFuture<Order>> step : steps) {
-            found = orElse(found, step);
+    private CompletableFuture<Order> findRoot(Subject subject) {
+        if (!(subject.root() instanceof OrderRef.ByKey root)) {
+            return front.order(trader, subject.root());
         }
-        return found;
+        return subject.known() == Subject.Root.ORDER
+                ? orElse(front.order(trader, root), () -> askLeader(root.key(), subject.known()))
+                : askLeader(root.key(), subject.known());
     }
 
-    private static boolean isNotFound(Throwable failure) {
-        return ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND;
-    }
-
-    private static CompletableFuture<Order> notFound() {
-        return CompletableFuture.failedFuture(unknown());
-    }
-
-    private static Refusal unknown() {
-        return new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+    private CompletableFuture<Order> askLeader(OrderKey key, Subject.Root known) {
+        return epoch.callAfterAll(
+                        current -> front.ruleOut(current, key, null, known == Subject.Root.UNKNOWN ? own : null))
+                .exceptionallyCompose(failure -> {
+                    Refusal refusal = ClusterRequests.refusalIn(failure);
+                    if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                        refusal = known == Subject.Root.PERHAPS_A_CHANGE
+                                ? OwnOrders.mayMeanAnOrder(key)
+                                : new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
+                    }
+                    return CompletableFuture.failedFuture(refusal);
+                });
     }
 
     private static <T> CompletableFuture<T> orElse(CompletableFuture<T> first, Supplier<CompletableFuture<T>> next) {
         return first.exceptionallyCompose(
-                failure -> isNotFound(failure) ? next.get() : CompletableFuture.failedFuture(failure));
+                failure -> ClusterRequests.refusalIn(failure).kind() == Refusal.Kind.NOT_FOUND
+                        ? next.get()
+                        : CompletableFuture.failedFuture(failure));
     }
 }

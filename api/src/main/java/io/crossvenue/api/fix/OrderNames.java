@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Traces each name that a session uses to its order. An engine names an order by its last request without waiting for the
  * answer, so a request's ClOrdID counts as a name while it is under way, and until the engine has read its refusal.
- * From then on it names no order, since the trader may have given it to a new one that this router cannot see.
+ * From then on it names no order.
  */
 final class OrderNames {
     static final int REFUSED_MAX = 1_000;
@@ -32,6 +32,10 @@ final class OrderNames {
     private final Map<OrderRef, Given> given = new HashMap<>();
     /** Oldest first. */
     private final Set<OrderRef> refused = new LinkedHashSet<>();
+    /** The ClOrdIDs of the cancels and replacements that no order has taken, oldest first. */
+    private final Set<String> refusedChanges = new LinkedHashSet<>();
+
+    private boolean forgotRefusedChanges;
 
     /** @param chain the numbers of the messages that a replay needs in order to trace the name again, ending with its own */
     record Given(CompletableFuture<Subject> subject, List<Long> chain) {
@@ -58,29 +62,56 @@ final class OrderNames {
 
     static Given ofNewOrder(OrderKey key, long sequence) {
         OrderRef ref = new OrderRef.ByKey(key);
-        return new Given(CompletableFuture.completedFuture(new Subject(ref, ref, true, true)), List.of(sequence));
+        return new Given(
+                CompletableFuture.completedFuture(new Subject(ref, ref, Subject.Root.SENT_HERE, true)),
+                List.of(sequence));
     }
 
-    /** For the message with this number. It never fails, and asks the cluster only about a name that the session does not know. */
-    Given trace(OrderRef ref, long sequence) {
+    /**
+     * For the message with this number. It never fails, and asks the cluster only about a name that the session does not know.
+     *
+     * @param resentOrders an order is unanswered that was first sent on another connection, where it may have had changes
+     */
+    Given trace(OrderRef ref, long sequence, boolean resentOrders) {
         ReportedOrder known = reportedOrders.get(ref);
         if (known != null) {
-            Subject subject = new Subject(ref, new OrderRef.ByKey(known.order().key()), true);
+            Subject subject = new Subject(ref, new OrderRef.ByKey(known.order().key()), Subject.Root.ORDER, true);
             return new Given(CompletableFuture.completedFuture(subject), List.of(sequence));
         }
         Given earlier = given.get(ref);
-        return earlier == null ? new Given(finder.trace(ref), List.of(sequence)) : earlier.namedAs(ref, sequence);
+        if (earlier != null) {
+            return earlier.namedAs(ref, sequence);
+        }
+        boolean perhapsAChange = resentOrders
+                || forgotRefusedChanges
+                || (ref instanceof OrderRef.ByKey byKey
+                        && refusedChanges.contains(byKey.key().clientOrderId()));
+        return new Given(
+                finder.trace(ref, perhapsAChange ? Subject.Root.PERHAPS_A_CHANGE : Subject.Root.UNKNOWN),
+                List.of(sequence));
+    }
+
+    /** A cancel or a replacement with this ClOrdID has been refused, so its order goes on under another name. */
+    void refusedChange(String clOrdId) {
+        if (refusedChanges.add(clOrdId) && refusedChanges.size() > REFUSED_MAX) {
+            refusedChanges.remove(refusedChanges.iterator().next());
+            forgotRefusedChanges = true;
+        }
     }
 
     /** Notes a request's own ClOrdID, and returns the task to run once the request has been answered. */
-    Runnable give(OrderKey name, Given about) {
+    Runnable give(OrderKey name, Given about, boolean ofChange) {
         OrderRef ref = new OrderRef.ByKey(name);
         given.put(ref, about);
         refused.remove(ref);
         return () -> {
             if (reportedOrders.toldOf(name) || cancelled(name, about.subject.getNow(null))) {
                 given.remove(ref, about);
-            } else if (refused.add(ref) && refused.size() > REFUSED_MAX) {
+                return;
+            } else if (ofChange) {
+                refusedChange(name.clientOrderId());
+            }
+            if (refused.add(ref) && refused.size() > REFUSED_MAX) {
                 OrderRef oldest = refused.iterator().next();
                 refused.remove(oldest);
                 given.remove(oldest);

@@ -23,6 +23,11 @@ final class RefusedNumbers {
         return new RefusedNumbers(sequence, List.of());
     }
 
+    /** With every number up to this one in doubt too. */
+    RefusedNumbers andThrough(long sequence) {
+        return new RefusedNumbers(Math.max(through, sequence), listed());
+    }
+
     RefusedNumbers copy() {
         return new RefusedNumbers(through, listed());
     }
@@ -36,7 +41,7 @@ final class RefusedNumbers {
     }
 
     long last() {
-        return listed.isEmpty() ? through : listed.last();
+        return listed.isEmpty() ? through : Math.max(through, listed.last());
     }
 
     boolean contains(long sequence) {
@@ -48,7 +53,7 @@ final class RefusedNumbers {
     }
 
     void add(long sequence) {
-        if (sequence > through && listed.add(sequence) && listed.size() > LISTED_MAX) {
+        if (sequence > 0 && listed.add(sequence) && listed.size() > LISTED_MAX) {
             mergeBefore(listed.first() + 1);
         }
     }
@@ -56,8 +61,9 @@ final class RefusedNumbers {
     /** Nothing is lost for messages that have been answered: each was either refused or took effect. */
     void mergeBefore(long sequence) {
         while (!listed.isEmpty() && listed.first() < sequence) {
-            through = listed.first();
-            listed.remove(through);
+            long oldest = listed.first();
+            listed.remove(oldest);
+            through = Math.max(through, oldest);
         }
     }
 }

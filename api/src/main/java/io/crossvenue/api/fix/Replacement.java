@@ -1,7 +1,5 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.RequestTurns.Turn;
-import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
@@ -20,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One replacement, until it is saved or refused. A trader takes a refusal as final, so if another copy may be held up
- * somewhere, a tombstone is saved first.
+ * somewhere, the order's shard rules that out first.
  */
 final class Replacement {
     private final ChangeRequest request;
@@ -29,16 +27,20 @@ final class Replacement {
     private final Origin origin;
     private final Subject subject;
     private final ChangeDate date;
-    private final Turn turn;
+    private final RequestSlot slot;
     private boolean inDoubt;
 
     Replacement(
-            ChangeRequest request, ApplicationRequest.Replace message, ChangeDate date, Subject subject, Turn turn) {
+            ChangeRequest request,
+            ApplicationRequest.Replace message,
+            ChangeDate date,
+            Subject subject,
+            RequestSlot slot) {
         this.date = date;
         this.request = request;
         this.message = message;
         this.subject = subject;
-        this.turn = turn;
+        this.slot = slot;
         sessionContext = request.sessionContext();
         origin = message.origin();
         inDoubt = origin.resent();
@@ -68,7 +70,7 @@ final class Replacement {
             refuse(reported, refusal);
             return;
         }
-        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, origin.copiesStaleAtMicros());
+        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null);
         sessionContext
                 .calls()
                 .change(
@@ -90,19 +92,23 @@ final class Replacement {
                             ? "ValidUntilTime(62) has passed"
                             : "the replacement could not be saved within 2 minutes"));
         }
-        return sessionContext.front().amend(sessionContext.trader(), new OrderRef.ById(order.id()), amendment, timing);
+        return sessionContext
+                .finder()
+                .epoch()
+                .call(epoch -> sessionContext
+                        .front()
+                        .amend(sessionContext.trader(), new OrderRef.ById(order.id()), amendment, timing.in(epoch)));
     }
 
     private void saved(Order order, boolean changed) {
-        sessionContext.answer(order, turn.stepAside(), told -> {
+        sessionContext.answer(order, slot.release(), told -> {
             if (!changed) {
                 sessionContext.answers().status(told);
             }
-            turn.done().run();
+            slot.done().run();
         });
     }
 
-    /** A tombstone is kept only until the copies that it keeps out have lapsed. */
     private long lapsesMicros() {
         Long validUntil = message.orderFields().instructions().enterByMicros();
         return Math.min(origin.copiesStaleAtMicros(), validUntil == null ? Long.MAX_VALUE : validUntil);
@@ -125,7 +131,9 @@ final class Replacement {
         Terms now = Objects.requireNonNullElse(order.amending(), order.terms());
         boolean widens = ReportedOrder.widens(now, amendment.applyTo(now));
         boolean stale = widens && sessionContext.front().latestClockMicros() > origin.staleAtMicros();
-        if (stale || sessionContext.checkpoints().mayHaveRefused(origin.sequence()) || request.meantAnother(order)) {
+        if (stale
+                || sessionContext.mayHaveRefused(origin, sessionContext.ownKey(message))
+                || request.meantAnother(order)) {
             throw stale("the replacement came too late in a replay");
         } else if (mayBeOvertaken) {
             throw stale("the order was replaced by " + ResentReplacements.lastIdOf(order)
@@ -151,7 +159,7 @@ final class Replacement {
         sessionContext
                 .calls()
                 .change(
-                        () -> sessionContext.finder().keepOut(own, origin),
+                        () -> sessionContext.finder().ruleOut(own, null),
                         true,
                         named -> {
                             if ((reported == null || reported.order().id().equals(named.id())) && isSavedIn(named)) {
@@ -160,29 +168,21 @@ final class Replacement {
                                 tell.run();
                             }
                         },
-                        (keptOut, doubted) -> tell.run());
+                        (ruledOut, doubted) -> tell.run());
     }
 
-    /** The engine may use this ClOrdID in its next session, so the refusal waits until every router can know of it. */
+    /** Until the refusal can be saved, a replacement that may yet be taken is tried again, and any other gives up its slot. */
     private void tell(@Nullable ReportedOrder reported, Refusal refusal) {
-        boolean passing = ClusterRequests.passing(refusal);
-        Runnable again = () -> {
-            if (passing) {
+        RequestSlot noted = slot.andOnceDone(
+                () -> sessionContext.replayRefusals().add(origin, new OrderRef.ByKey(sessionContext.ownKey(message))));
+        request.refuse(subject, reported, refusal, noted, () -> {
+            if (reported == null || ClusterRequests.passing(refusal)) {
                 sessionContext.calls().retry(this::start);
             } else {
-                turn.stepAside().run();
+                slot.release().run();
                 sessionContext.calls().retry(() -> tell(reported, refusal));
             }
-        };
-        if (reported == null && Answers.meansUnknown(refusal)) {
-            request.refuse(null, refusal, turn, again);
-            return;
-        }
-        OrderRef order = reported == null
-                ? subject.root()
-                : new OrderRef.ById(reported.order().id());
-        sessionContext.saveRefusedName(
-                sessionContext.ownKey(message), order, () -> request.refuse(reported, refusal, turn, again), again);
+        });
     }
 
     private boolean isSavedIn(Order order) {

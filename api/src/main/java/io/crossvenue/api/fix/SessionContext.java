@@ -6,12 +6,11 @@ import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.report.Reporter;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
+import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.MessageSink;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.OrderRef;
-import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
 import java.util.function.Consumer;
@@ -32,9 +31,22 @@ record SessionContext(
         Reporter reporter,
         Checkpoints checkpoints,
         ResentReplacements resent,
-        RefusedNameSaver refusedNames) {
-    OrderFinder finder() {
-        return new OrderFinder(front, trader, refusedNames);
+        ReplayRefusals replayRefusals,
+        OrderFinder finder) {
+    /** Whether the trader may have been told that this order or replacement is dead. */
+    boolean mayHaveRefused(Origin message, OrderKey itsName) {
+        return checkpoints.mayHaveRefused(message.sequence()) || replayRefusals.forbids(message, itsName);
+    }
+
+    /** Tells the trader that no order has a request's name, once no replay can make that untrue. See {@link Checkpoints#ruleOut}. */
+    void ruleOut(Origin request, Subject subject, Runnable answer, Runnable unsaved) {
+        long sequence = request.type().equals("H") ? Checkpoints.NO_MESSAGE : request.sequence();
+        Runnable tell = () -> {
+            replayRefusals.add(request, subject.named());
+            replayRefusals.add(request, subject.root());
+            answer.run();
+        };
+        checkpoints.ruleOut(sequence, tell, unsaved);
     }
 
     OrderKey ownKey(ApplicationRequest.Change request) {
@@ -45,39 +57,10 @@ record SessionContext(
         return new OrderKey(trader.name(), target.symbol(), clOrdId);
     }
 
-    /** Saves a refused request's ClOrdID, so that no session answers "unknown order" to a request that names it. */
-    @SuppressWarnings("FutureReturnValueIgnored")
-    void saveRefusedName(OrderKey name, OrderRef order, Runnable saved, Runnable unsaved) {
-        if (namesItself(name, order)) {
-            calls.tasks().run(saved);
-            return;
-        }
-        refusedNames
-                .save(new RefusedNames.Name(name, order))
-                .thenAccept(done -> calls.tasks().run(done ? saved : unsaved));
-    }
-
-    /** The same for a refusal that has been sent already. The name is saved as soon as it can be, even after the session's end. */
-    void keepRefusedName(OrderKey name, OrderRef order) {
-        if (!namesItself(name, order)) {
-            refusedNames.keep(new RefusedNames.Name(name, order));
-        }
-    }
-
-    private static boolean namesItself(OrderKey name, OrderRef order) {
-        return order.equals(new OrderRef.ByKey(name));
-    }
-
     /** Tells all that is new in this state of an order, and then runs the answer about it. No later request waits for its reader. */
-    void answer(Order order, Runnable stepAside, Consumer<ReportedOrder> answer) {
-        stepAside.run();
+    void answer(Order order, Runnable release, Consumer<ReportedOrder> answer) {
+        release.run();
         ReportedOrder reported = reporter.answered(order);
         reporter.afterReports(reported, () -> answer.accept(reported));
-    }
-
-    /** A tombstone keeps out all that bears its time, so "unknown order" waits until the trader's next message cannot. */
-    void afterTradersTick(Runnable answer) {
-        SessionTasks tasks = calls.tasks();
-        tasks.later(tasks.session().traderClock().tickMicros() * 1_000, answer);
     }
 }

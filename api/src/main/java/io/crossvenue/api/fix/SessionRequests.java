@@ -1,7 +1,6 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.fix.OrderNames.Given;
-import io.crossvenue.api.fix.RequestTurns.Turn;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
@@ -25,7 +24,7 @@ import java.util.function.Consumer;
 final class SessionRequests {
     private final SessionTasks tasks;
     private final SessionContext sessionContext;
-    private final RequestTurns requests;
+    private final RequestSlots requests;
     private final OrderNames names;
     private final long connection;
     private final Map<OrderRef, Deque<OrderEntry>> entries = new HashMap<>();
@@ -34,18 +33,29 @@ final class SessionRequests {
 
     private long lastToken;
     private long changes;
+    /** Unanswered orders that may have been sent before. */
+    private int resentOrders;
 
     SessionRequests(SessionTasks tasks, SessionContext sessionContext, long connection) {
         this.tasks = tasks;
         this.sessionContext = sessionContext;
         this.connection = connection;
-        lastToken = connection >>> 1;
-        requests = new RequestTurns(tasks);
+        lastToken = sessionContext.finder().own().firstToken();
+        requests = new RequestSlots(tasks);
         names = new OrderNames(sessionContext.finder(), sessionContext.reportedOrders(), tasks.session());
     }
 
     int unfinished() {
         return requests.unfinished();
+    }
+
+    int unfinishedCancels() {
+        return cancels.size();
+    }
+
+    /** A cancel or a replacement is refused, and nothing but its ClOrdID could be read. */
+    void passOver(String clOrdId) {
+        names.refusedChange(clOrdId);
     }
 
     /** The session has ended. The rest of its requests are left to the engine's replay. */
@@ -61,7 +71,7 @@ final class SessionRequests {
      */
     Runnable passOver(OrderKey own, OrderTarget target, long sequence) {
         Given about = trace(target, sequence);
-        names.give(own, about).run();
+        names.give(own, about, true).run();
         return lapse(own, about);
     }
 
@@ -81,8 +91,8 @@ final class SessionRequests {
                     noted(
                             request,
                             () -> {},
-                            (subject, turn) -> new StatusRequest(sessionContext, turn.done())
-                                    .status(status, subject, turn.stepAside())));
+                            (subject, slot) -> new StatusRequest(sessionContext, slot.done())
+                                    .status(status, subject, slot.release())));
         } else if (request instanceof ApplicationRequest.MassStatus mass) {
             takeListing(request, done -> new StatusRequest(sessionContext, done).massStatus(mass));
         } else if (request instanceof ApplicationRequest.Trades trades) {
@@ -100,8 +110,11 @@ final class SessionRequests {
         OrderEntry entry = new OrderEntry(sessionContext, order, key, ++lastToken);
         OrderRef ref = new OrderRef.ByKey(key);
         entries.computeIfAbsent(ref, unused -> new ArrayDeque<>()).add(entry);
-        Runnable named = names.give(key, about);
+        Runnable named = names.give(key, about, false);
+        int resent = order.origin().resent() ? 1 : 0;
+        resentOrders += resent;
         Runnable answered = () -> {
+            resentOrders -= resent;
             named.run();
             entries.computeIfPresent(ref, (unused, same) -> same.remove(entry) && same.isEmpty() ? null : same);
         };
@@ -109,7 +122,7 @@ final class SessionRequests {
                 key.contract(),
                 about.subject(),
                 List.of(),
-                noted(order, answered, (subject, turn) -> entry.start(turn)));
+                noted(order, answered, (subject, slot) -> entry.start(slot)));
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -125,8 +138,8 @@ final class SessionRequests {
                 noted(
                         replace,
                         nameChange(own, about),
-                        (subject, turn) -> timed.thenAccept(
-                                date -> tasks.run(new Replacement(change, replace, date, subject, turn)::start))));
+                        (subject, slot) -> timed.thenAccept(
+                                date -> tasks.run(new Replacement(change, replace, date, subject, slot)::start))));
     }
 
     private void startCancel(ApplicationRequest.Cancel cancel) {
@@ -146,12 +159,12 @@ final class SessionRequests {
                 about.subject(),
                 refsOf(own),
                 subject -> giveUpEntries(subject.root(), lastEntry),
-                noted(cancel, answered, (subject, turn) -> new Cancellation(change, cancel, subject, turn).start()));
+                noted(cancel, answered, (subject, slot) -> new Cancellation(change, cancel, subject, slot).start()));
     }
 
     /** Returns the task to run once the cancel or replacement has been answered. */
     private Runnable nameChange(OrderKey own, Given about) {
-        Runnable answered = names.give(own, about);
+        Runnable answered = names.give(own, about, true);
         Runnable lapse = lapse(own, about);
         return () -> {
             answered.run();
@@ -186,7 +199,7 @@ final class SessionRequests {
     private Given trace(OrderTarget target, long sequence) {
         String trader = sessionContext.trader().name();
         target.key(trader); // Refuses an impossible ClOrdID, even beside an OrderID.
-        return names.trace(target.ref(trader), sequence);
+        return names.trace(target.ref(trader), sequence, resentOrders > 0);
     }
 
     private static List<OrderRef> refsOf(OrderKey key) {
@@ -194,10 +207,10 @@ final class SessionRequests {
     }
 
     /** The checkpoint stays behind the request until the work has finished. */
-    private BiConsumer<Subject, Turn> noted(
-            ApplicationRequest request, Runnable afterwards, BiConsumer<Subject, Turn> work) {
+    private BiConsumer<Subject, RequestSlot> noted(
+            ApplicationRequest request, Runnable afterwards, BiConsumer<Subject, RequestSlot> work) {
         Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
-        return (subject, turn) -> work.accept(subject, turn.andOnceDone(() -> {
+        return (subject, slot) -> work.accept(subject, slot.andOnceDone(() -> {
             afterwards.run();
             answered.run();
         }));

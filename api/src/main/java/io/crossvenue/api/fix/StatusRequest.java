@@ -5,6 +5,7 @@ import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
@@ -20,31 +21,37 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
     private static final int FOR_ALL_ORDERS = 7;
     private static final int MATCHED_TRADES = 1;
 
-    void status(ApplicationRequest.Status request, Subject subject, Runnable stepAside) {
+    void status(ApplicationRequest.Status request, Subject subject, Runnable release) {
         sessionContext
                 .calls()
                 .call(
-                        () -> sessionContext.finder().findOrKeepOut(subject, request.origin()),
-                        order -> sessionContext.answer(order, stepAside, reported -> {
+                        () -> sessionContext.finder().findOrRuleOut(subject),
+                        order -> sessionContext.answer(order, release, reported -> {
                             sessionContext
                                     .answers()
                                     .status(reported, request.origin().id(), reference(request));
                             done.run();
                         }),
-                        refusal -> sessionContext.afterTradersTick(() -> {
-                            if (ClusterRequests.passing(refusal)) {
-                                sessionContext
-                                        .answers()
-                                        .rejectMessage(request.origin(), Answers.NOT_AVAILABLE, refusal.detail());
-                            } else if (!Answers.meansUnknown(refusal)) {
-                                sessionContext
-                                        .answers()
-                                        .rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
+                        refusal -> {
+                            if (Answers.rulesOut(refusal)) {
+                                sessionContext.ruleOut(
+                                        request.origin(),
+                                        subject,
+                                        () -> notFound(request, refusal),
+                                        () -> notFound(request, Checkpoints.unsaved()));
                             } else {
-                                sessionContext.answers().unknownOrder(request, reference(request), refusal.detail());
+                                notFound(request, refusal);
                             }
-                            done.run();
-                        }));
+                        });
+    }
+
+    private void notFound(ApplicationRequest.Status request, Refusal refusal) {
+        if (Answers.meansUnknown(refusal)) {
+            sessionContext.answers().unknownOrder(request, reference(request), refusal.detail());
+        } else {
+            sessionContext.answers().rejectMessage(request.origin(), refusal);
+        }
+        done.run();
     }
 
     /** Every open order, then the others that were entered in the last 24 hours. */

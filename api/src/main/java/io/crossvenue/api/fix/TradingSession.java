@@ -11,8 +11,9 @@ import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -23,8 +24,12 @@ import java.util.stream.IntStream;
 /** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. */
 final class TradingSession implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
-    /** Higher, so that a trader who has been told to wait can still cancel. */
-    static final int REQUESTS_AND_CANCELS_MAX = 10_000;
+    /** An engine replays a whole gap at once. It is read on regardless, since a cancel may be at its end. */
+    static final int REPLAYED_MAX = 10_000;
+    /** Cancels have their own room, so that a trader who has been told to wait can still cancel. */
+    static final int CANCELS_MAX = 10_000;
+    /** More orders than a connection can send. */
+    private static final long TOKENS = 1L << 40;
     /** Finished orders whose reported states one logon keeps in memory until its replay ends. */
     static final int OPENING_ORDERS_MAX = 20_000;
     /** Far longer than any call takes. */
@@ -56,9 +61,10 @@ final class TradingSession implements Front.StreamListener {
             Checkpoints checkpoints,
             Cursor claimed,
             long connection,
-            Room room) {
+            SessionEpoch epoch,
+            FixConnections connections) {
 
-        leftCancels = room.leftCancels;
+        leftCancels = connections.leftCancels;
         this.tasks = tasks;
         this.claimed = claimed;
 
@@ -68,8 +74,10 @@ final class TradingSession implements Front.StreamListener {
         ReportedOrders reportedOrders = new ReportedOrders();
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
         turns = new StreamTurns(tasks, reporter.unsent());
+        Trader viewer = trader.with(Role.TRADER).withKeyHashes(List.of());
+        OwnOrders own = new OwnOrders(connection >>> 2, (connection >>> 2) + TOKENS);
         sessionContext = new SessionContext(
-                trader.with(Role.TRADER).withKeyHashes(List.of()),
+                viewer,
                 tasks.host(),
                 front,
                 new ClusterRequests(tasks, reportedOrders, reporter),
@@ -79,7 +87,8 @@ final class TradingSession implements Front.StreamListener {
                 reporter,
                 checkpoints,
                 new ResentReplacements(tasks.session().traderClock(), front.clockMicros()),
-                room.refusedNames);
+                new ReplayRefusals(checkpoints),
+                new OrderFinder(front, viewer, new LogonEpoch(epoch, tasks.session()::end), own));
         requests = new SessionRequests(tasks, sessionContext, connection);
         subscription = front.stream(trader.name(), from, this);
     }
@@ -143,14 +152,15 @@ final class TradingSession implements Front.StreamListener {
     }
 
     void handle(ApplicationRequest request) {
-        // An engine replays a whole gap at once, and its trader could do nothing about a refusal.
-        boolean replayed = request.origin().replayed();
-        if (replayed && !readingPaused) {
-            pauseInputWhileBusy();
+        if (request.origin().replayed()) {
+            sessionContext.checkpoints().replayed(request.origin().sequence());
+            if (!readingPaused) {
+                pauseInputWhileBusy();
+            }
         }
 
         try {
-            if (replayed || hasRoomFor(request)) {
+            if (hasRoomFor(request)) {
                 requests.start(request);
             } else {
                 refuseAsTooMany(request);
@@ -160,31 +170,26 @@ final class TradingSession implements Front.StreamListener {
         }
     }
 
-    /** A cancel or replacement has got a Reject, which waits for nothing. Its ClOrdID is noted, if that and its order's name can be read. */
+    /** A cancel or replacement has got a Reject. Its ClOrdID is noted, and so is its order's name, as far as they can be read. */
     void rejected(Inbound change) {
         try {
+            String clOrdId = change.text(Tag.CL_ORD_ID);
+            requests.passOver(clOrdId);
             OrderTarget target = OrderTarget.read(change, Tag.ORIG_CL_ORD_ID);
-            keepName(sessionContext.ownKey(change.text(Tag.CL_ORD_ID), target), target, change.sequence())
+            requests.passOver(sessionContext.ownKey(clOrdId, target), target, change.sequence())
                     .run();
         } catch (BadField | Refusal unreadable) {
             // The Reject says all that there is to say.
         }
     }
 
-    /** As {@link SessionRequests#passOver}, for a refusal that does not wait for its name to be saved. */
-    private Runnable keepName(OrderKey own, OrderTarget target, long sequence) {
-        Runnable told = requests.passOver(own, target, sequence);
-        sessionContext.keepRefusedName(own, target.ref(own.trader()));
-        return told;
-    }
-
     /** Requests for shard 0 pile up while it is away, since not even their refusals can be saved. They leave room for the others. */
     private boolean hasRoomFor(ApplicationRequest request) {
         int unfinished = requests.unfinished();
-        if (unfinished < REQUESTS_MAX) {
+        if (request instanceof ApplicationRequest.Cancel) {
+            return request.origin().replayed() || requests.unfinishedCancels() < CANCELS_MAX;
+        } else if (unfinished < (request.origin().resent() ? REPLAYED_MAX : REQUESTS_MAX)) {
             return true;
-        } else if (request instanceof ApplicationRequest.Cancel) {
-            return unfinished < REQUESTS_AND_CANCELS_MAX;
         }
         OrderTarget target = request instanceof ApplicationRequest.NewOrder order
                 ? order.target()
@@ -195,8 +200,9 @@ final class TradingSession implements Front.StreamListener {
                 && sessionContext.front().lacksShard0();
     }
 
+    /** A replayed cancel is never refused for want of room, so a replay waits while the session is full of cancels. */
     private void pauseInputWhileBusy() {
-        boolean busy = requests.unfinished() >= REQUESTS_MAX / 2
+        boolean busy = requests.unfinishedCancels() >= CANCELS_MAX
                 || sessionContext.sink().crowded();
         if (busy != readingPaused) {
             readingPaused = busy;
@@ -211,11 +217,14 @@ final class TradingSession implements Front.StreamListener {
         Origin origin = request.origin();
         String why = requests.unfinished() + " requests of this session await an answer";
         Checkpoints checkpoints = sessionContext.checkpoints();
-        Runnable tell = () ->
-                sessionContext.answers().rejectMessage(origin, Answers.NOT_AVAILABLE, why + "; send this one later");
+        // Reason 4 would say that no earlier copy has been saved either.
+        int reason = origin.resent() && !(request instanceof ApplicationRequest.Cancel)
+                ? Answers.NOT_ACCEPTED
+                : Answers.NOT_AVAILABLE;
+        Runnable tell = () -> sessionContext.answers().rejectMessage(origin, reason, why + "; send this one later");
         sessionContext.host().count(FixEvent.TOO_MANY_REQUESTS);
         if (request instanceof ApplicationRequest.Cancel cancel) {
-            Runnable told = keepName(sessionContext.ownKey(cancel), cancel.target(), origin.sequence());
+            Runnable told = requests.passOver(sessionContext.ownKey(cancel), cancel.target(), origin.sequence());
             tell.run(); // Its replay can do no harm, so nothing need be saved first.
             told.run();
             return;
@@ -225,25 +234,19 @@ final class TradingSession implements Front.StreamListener {
                 ? requests.passOver(sessionContext.ownKey(replace), replace.target(), origin.sequence())
                 : () -> {};
         Runnable answered = checkpoints.began(origin.sequence());
-        Runnable unsaved = () -> leaveToAReplay(origin.sequence(), answered, why);
-        Runnable refuse = () -> checkpoints.refuse(
+        checkpoints.refuse(
                 origin.sequence(),
                 () -> {
                     tell.run();
                     told.run();
                     answered.run();
                 },
-                unsaved);
-        if (request instanceof ApplicationRequest.Replace replace) {
-            OrderKey own = sessionContext.ownKey(replace);
-            sessionContext.saveRefusedName(own, replace.target().ref(own.trader()), refuse, unsaved);
-        } else {
-            refuse.run();
-        }
+                () -> leaveToAReplay(origin.sequence(), answered, why));
     }
 
     /** A request can be neither kept nor refused, so the session must end. The checkpoint stays behind the first such one. */
     private void leaveToAReplay(long sequence, Runnable answered, String why) {
+        sessionContext.checkpoints().leftToAReplay();
         boolean first = firstDropped == Long.MAX_VALUE;
         if (sequence > firstDropped) {
             answered.run();
@@ -267,6 +270,9 @@ final class TradingSession implements Front.StreamListener {
         if (request instanceof ApplicationRequest.NewOrder order) {
             OrderEntry.reject(sessionContext, order, refusal);
         } else {
+            if (request instanceof ApplicationRequest.Change) {
+                requests.passOver(request.origin().id());
+            }
             sessionContext.answers().rejectMessage(request.origin(), Answers.NOT_ACCEPTED, refusal.detail());
         }
     }

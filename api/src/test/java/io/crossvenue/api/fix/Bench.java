@@ -43,9 +43,14 @@ final class Bench {
     }
 
     RawTrader logOn(String name, String cursor) {
-        RawTrader trader = connect(name);
+        return logOn(name, name, cursor);
+    }
+
+    RawTrader logOn(String name, String senderCompId, String cursor) {
+        RawTrader trader = connect(senderCompId);
+        String user = senderCompId.equals(name) ? "" : "553=" + name + "|";
         String resume = cursor.isEmpty() ? "" : "95=" + cursor.length() + "|96=" + cursor + "|";
-        trader.send("A", "98=0|108=30|" + resume + "141=Y|554=" + name + "-key");
+        trader.send("A", "98=0|108=30|" + resume + "141=Y|" + user + "554=" + name + "-key");
         return trader;
     }
 

@@ -2,15 +2,11 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The cancel {@code c} has ended the order {@code old}, and the trader uses that ClOrdID again. */
 class CancelsNameTest extends OneOrderFixture {
@@ -38,15 +34,16 @@ class CancelsNameTest extends OneOrderFixture {
     }
 
     @Test
-    void onceThatRefusalIsReadTheNameMeansNeitherOrder() {
-        alice.send("G", REFUSED_C);
+    void aReplacementCannotTakeTheName() {
+        alice.send("G", replace("c", "41=a", 500));
 
-        assertMustNameItsOrder(alice, "c");
+        assertThat(alice.heard(35, 37, 39)).containsExactly("35=9 37=K001 39=0");
+        assertThat(size()).isEqualTo(200_00);
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"F", "G", "GF"})
-    void everyChangeByTheNameKeepsOutAHeldOrder(String types) {
+    @ValueSource(strings = {"F", "G", "GF", "H"})
+    void anAnswerByTheNameStaysTrueWhenAHeldOrderWithItArrives(String types) {
         cluster.holdNextChange();
         alice.send("D", "11=c|" + BUY_100);
         RawTrader other = secondEngine();
@@ -60,13 +57,6 @@ class CancelsNameTest extends OneOrderFixture {
         assertThat(other.heard(39)).hasSize(types.length()).containsOnly("39=4");
         assertThat(cluster.submitted).containsKey("c");
         assertThat(cluster.all()).containsOnly(cluster.named("a"), cluster.named("old"));
-    }
-
-    @Test
-    @ExpectedToFail(value = "It sets no tombstone", withExceptions = MultipleFailuresError.class)
-    void soDoesAStatusRequest() {
-        assertSoftly(promise -> promise.assertThatCode(() -> everyChangeByTheNameKeepsOutAHeldOrder("H"))
-                .doesNotThrowAnyException());
     }
 
     @Test
@@ -93,22 +83,13 @@ class CancelsNameTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"F", "G", "H"})
-    void anOrderThatIsSentRightAfterTheAnswerEnters(String type) {
-        RawTrader other = bench.connect("alice-2");
-        other.wholeSeconds = true;
-        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
-        other.take();
-        ask(other, type);
-        List<String> answer = other.heard(39);
-        if (answer.isEmpty()) {
-            bench.pass(1);
-            answer = other.heard(39);
-        }
-        other.send("D", "11=c|" + BUY_100);
+    @ValueSource(strings = {"40=2", "40=1"})
+    void aNewOrderWithTheNameIsADuplicateWhateverItsTerms(String type) {
+        RawTrader other = secondEngine();
+        other.send("D", "11=c|" + BUY_100.replace("40=2", type));
 
-        assertThat(answer).containsExactly("39=4");
-        assertThat(other.heard(11, 39)).containsExactly("11=c 39=0");
+        assertThat(other.heard(37, 150, 39, 103)).containsExactly("37=K002 150=8 39=4 103=6");
+        assertThat(cluster.all()).containsOnly(cluster.named("a"), cluster.named("old"));
     }
 
     private static void ask(RawTrader engine, String type) {

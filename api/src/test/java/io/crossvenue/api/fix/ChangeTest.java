@@ -111,12 +111,13 @@ class ChangeTest {
     }
 
     @Test
-    void aCancelTakesNoClOrdIdFromAnOrder() {
+    void anOrderWithTheClOrdIdOfACancelIsADuplicate() {
         alice.send("F", CANCEL);
         alice.send("D", "11=c|" + BUY_100);
         alice.send("H", "11=c|55=RAIN|54=1");
 
-        assertThat(alice.heard(37, 150)).containsExactly("37=K001 150=6", "37=K002 150=0", "37=K002 150=I");
+        assertThat(alice.heard(37, 150, 39, 103))
+                .containsExactly("37=K001 150=6 39=6", "37=K001 150=8 39=6 103=6", "37=K001 150=I 39=6");
     }
 
     @Test

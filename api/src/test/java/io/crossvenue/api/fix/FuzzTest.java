@@ -173,7 +173,7 @@ class FuzzTest {
                                     random.nextBoolean() ? null : pick(random, List.of(Hold.values())))));
                 case 5 -> bust(random, "b" + step);
                 case 6 -> {
-                    RawTrader visitor = bench.logOn("alice", cursor);
+                    RawTrader visitor = bench.logOn("alice", "visitor", cursor);
                     visits.addAll(events(visitor));
                     cursor = visitor.cursor;
                     visitor.hangUp();
@@ -208,7 +208,7 @@ class FuzzTest {
                 .filter(message ->
                         message.get(35).equals("8") && !message.get(150).equals("I"))
                 .toList();
-        events.forEach(report -> report.keySet().removeAll(List.of(9, 10, 34, 52, 97, 527)));
+        events.forEach(report -> report.keySet().removeAll(List.of(9, 10, 34, 52, 56, 97, 527)));
         return events;
     }
 

@@ -19,9 +19,9 @@ import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
-import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
@@ -44,7 +44,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.LastWord;
@@ -58,7 +58,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -76,6 +76,8 @@ final class LedgerFront implements Front {
     /** The first submit of each id, saved or not, which a test may deliver late. */
     final Map<String, Terms> submitted = new HashMap<>();
 
+    private final Map<String, SessionEpoch> submittedIn = new HashMap<>();
+
     /** How far the clock that decides is behind, and whether the routers know that it may be. */
     long slowMicros;
 
@@ -90,7 +92,7 @@ final class LedgerFront implements Front {
     /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
     String secondShard = "";
 
-    boolean tombstonesFull;
+    boolean cannotRuleOut;
     boolean historyLost;
     /** An order that is answered for as lost. */
     String lostId = "";
@@ -98,6 +100,9 @@ final class LedgerFront implements Front {
     boolean amendmentsTooFast;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
+
+    /** While it is set, it picks calls that fail, that lose their answers, or that arrive after their callers gave up. */
+    SplittableRandom faults;
 
     private final Loop loop;
     final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
@@ -182,6 +187,12 @@ final class LedgerFront implements Front {
         apply(untagged(new OrderKey("alice", "RAIN", clientOrderId), terms));
     }
 
+    /** The first submit with this id reaches the leader now. */
+    void deliverLate(String clientOrderId) {
+        apply(new SessionCommand.RaiseEpoch(submittedIn.get(clientOrderId)));
+        enter(clientOrderId, submitted.get(clientOrderId));
+    }
+
     void route(String clientOrderId, String venue, int price, long size) {
         Order order = named(clientOrderId);
         Listing listing = new Listing(venue, order.key().contract(), Outcome.YES);
@@ -262,7 +273,33 @@ final class LedgerFront implements Front {
         return lost ? CompletableFuture.failedFuture(new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, "no answer")) : late;
     }
 
+    @SuppressWarnings("FutureReturnValueIgnored")
     private <T> CompletableFuture<T> call(Supplier<T> work) {
+        int fault = faults == null ? -1 : faults.nextInt(30);
+        if (fault < 0 || fault > 3) {
+            return arrive(work);
+        }
+        CompletableFuture<T> late = new CompletableFuture<>();
+        if (fault > 0) {
+            long delayNs = fault == 1 ? 0 : faults.nextLong(TimeUnit.SECONDS.toNanos(3));
+            loop.schedule(
+                    delayNs,
+                    () -> arrive(work).whenComplete((answer, failure) -> {
+                        if (failure == null) {
+                            late.complete(answer);
+                        } else {
+                            late.completeExceptionally(failure);
+                        }
+                    }));
+        }
+        if (fault < 3) {
+            late.completeExceptionally(new Refusal(
+                    fault == 0 ? Refusal.Kind.UNAVAILABLE : Refusal.Kind.OUTCOME_UNKNOWN, "the leader has changed"));
+        }
+        return late;
+    }
+
+    private <T> CompletableFuture<T> arrive(Supplier<T> work) {
         CompletableFuture<T> future = new CompletableFuture<>();
         Failure failure = down ? new Failure(Refusal.Kind.UNAVAILABLE, false) : failures.poll();
         try {
@@ -329,11 +366,16 @@ final class LedgerFront implements Front {
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
         submitted.putIfAbsent(key.clientOrderId(), terms);
+        submittedIn.putIfAbsent(key.clientOrderId(), timing.epoch());
         return change(() -> {
             requireLeader(key);
             apply(new ShardCommand.AdvanceClock(loop.wallMicros()));
-            boolean changed = apply(untagged(key, terms));
-            Order order = ledger.orders().byKey(key);
+            boolean changed = withName(key) == null;
+            if (changed) {
+                apply(new SessionCommand.RaiseEpoch(timing.epoch()));
+                apply(untagged(key, terms));
+            }
+            Order order = withName(key);
             if (!order.submitted().sameAs(terms) || !order.key().equals(key)) {
                 throw new Refusal(Refusal.Kind.CONFLICT, "clientOrderId is already used, with other terms");
             }
@@ -341,19 +383,26 @@ final class LedgerFront implements Front {
         });
     }
 
+    private Order withName(OrderKey key) {
+        Order order = ledger.orders().byKey(key);
+        return order != null ? order : ledger.orders().byKey(key.ofCancel(key.clientOrderId()));
+    }
+
     @Override
-    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, OwnOrders own) {
         return call(() -> {
-            Order order = ledger.orders().byKey(key);
-            if (order == null && tombstonesFull) {
-                throw new Refusal(Refusal.Kind.UNAVAILABLE, "no room");
-            } else if (order == null) {
-                apply(new SessionCommand.SetTombstone(new Tombstones.Tombstone(key, staleAtMicros)));
-                throw historyLost && terms == null
-                        ? new Refusal(Refusal.Kind.FORGOTTEN, "history was lost")
-                        : Tombstones.refusal();
+            if (withName(key) != null) {
+                return withName(key);
+            } else if (cannotRuleOut) {
+                throw new Refusal(Refusal.Kind.UNAVAILABLE, "no leader");
             }
-            return order;
+            apply(new SessionCommand.RaiseEpoch(epoch));
+            if (historyLost && terms == null) {
+                throw new Refusal(Refusal.Kind.FORGOTTEN, "history was lost");
+            } else if (own != null) {
+                own.requireNoneMeant(ledger.orders(), key);
+            }
+            throw new Refusal(Refusal.Kind.NEVER_ENTERED, "unknown order");
         });
     }
 
@@ -394,8 +443,11 @@ final class LedgerFront implements Front {
             }
             LastWord lastWord = new LastWord(timing, clockMicros());
             if (!order.amendments().contains(amendment)) {
+                if (withName(order.keyOf(amendment)) != null) {
+                    throw new Refusal(Refusal.Kind.CONFLICT, "amendId is already in use");
+                }
+                apply(new SessionCommand.RaiseEpoch(timing.epoch()));
                 lastWord.checkAmendment(order);
-                lastWord.checkNotKeptOut(ledger, order.keyOf(amendment));
             }
             boolean changed = apply(new Command.Amend(order.number(), amendment, CHECKED, "", lastWord.date()));
             return new Accepted(find(viewer, ref), changed);
@@ -443,11 +495,14 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
+    public CompletableFuture<OpenedSession> openSession(
+            FixSession.Id id, long connection, boolean reset, Timing timing) {
         return sessionCall(() -> {
             FixSession was = ledger.session(id);
             apply(new SessionCommand.OpenSession(id, connection, reset));
-            return was;
+            SessionEpoch epoch = ledger.epochs().next(id, clockMicros());
+            apply(new SessionCommand.RaiseEpoch(epoch));
+            return new OpenedSession(was, epoch);
         });
     }
 
@@ -457,17 +512,6 @@ final class LedgerFront implements Front {
             apply(new SessionCommand.SaveSessions(sessions));
             return ledger.displaced(sessions);
         });
-    }
-
-    @Override
-    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
-        return sessionCall(() -> apply(new SessionCommand.SaveRefusedNames(names)));
-    }
-
-    @Override
-    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
-        return sessionCall(() -> Optional.ofNullable(ledger.refusedNames().get(key)))
-                .thenApply(name -> name.orElseThrow(() -> new Refusal(Refusal.Kind.NOT_FOUND, "unknown order")));
     }
 
     @Override

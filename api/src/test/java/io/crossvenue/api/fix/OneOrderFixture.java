@@ -24,8 +24,7 @@ abstract class OneOrderFixture {
     }
 
     RawTrader secondEngine() {
-        RawTrader other = bench.connect("alice-2");
-        other.send("A", "98=0|108=30|141=Y|553=alice|554=alice-key");
+        RawTrader other = bench.logOn("alice", "alice-2", "");
         other.take();
         return other;
     }
@@ -37,7 +36,7 @@ abstract class OneOrderFixture {
         engine.send("H", "11=" + name + "|55=RAIN|54=1");
         engine.send("G", replace("less", "41=" + name, 10));
         engine.send("F", "11=end|41=" + name + "|55=RAIN|54=1");
-        assertThat(engine.heard(35, 380)).containsExactly("35=j 380=0", "35=j 380=0", "35=j 380=0");
+        assertThat(engine.heard(35, 380)).containsExactly("35=j 380=1", "35=j 380=1", "35=j 380=1");
         assertThat(cluster.all()).containsExactlyElementsOf(before);
 
         engine.send("F", "11=again|41=" + name + "|37=K001|55=RAIN|54=1");

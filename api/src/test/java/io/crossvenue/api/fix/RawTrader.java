@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import quickfix.ConfigError;
 import quickfix.DataDictionary;
@@ -30,6 +31,11 @@ final class RawTrader implements Connection.Handler {
     long nextOut = 1;
     long clockOffsetSec;
     boolean wholeSeconds;
+    /** The clock moves in steps of this size. */
+    long tickMillis = 1;
+    /** Hears each message after it has been noted. */
+    Consumer<Map<Integer, String>> listener = message -> {};
+
     boolean closed;
     boolean answersTestRequests = true;
     String cursor = "";
@@ -40,6 +46,7 @@ final class RawTrader implements Connection.Handler {
     private final StringBuilder unread = new StringBuilder();
     private Connection connection;
     private int taken;
+    private List<String> heldUp;
 
     RawTrader(Bench bench, Loop loop, String name) {
         this.bench = bench;
@@ -56,7 +63,7 @@ final class RawTrader implements Connection.Handler {
     /** So many seconds from now, as FIX writes it. */
     String time(long offsetSec) {
         return DateTimeFormatter.ofPattern(wholeSeconds ? "yyyyMMdd-HH:mm:ss" : "yyyyMMdd-HH:mm:ss.SSS")
-                .format(Instant.ofEpochMilli(loop.wallMicros() / 1_000 + offsetSec * 1_000)
+                .format(Instant.ofEpochMilli(loop.wallMicros() / 1_000 / tickMillis * tickMillis + offsetSec * 1_000)
                         .atOffset(ZoneOffset.UTC));
     }
 
@@ -77,7 +84,22 @@ final class RawTrader implements Connection.Handler {
     }
 
     void write(String bytes) {
-        loop.execute(() -> connection.send(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))));
+        if (heldUp != null) {
+            heldUp.add(bytes);
+        } else if (connection != null) {
+            loop.execute(() -> connection.send(ByteBuffer.wrap(bytes.getBytes(ISO_8859_1))));
+        }
+    }
+
+    /** What is written from now on reaches the router only at {@link #letThrough}, as if the router were paused. */
+    void holdUp() {
+        heldUp = heldUp == null ? new ArrayList<>() : heldUp;
+    }
+
+    void letThrough() {
+        List<String> late = heldUp == null ? List.of() : heldUp;
+        heldUp = null;
+        late.forEach(this::write);
     }
 
     void stopReading(boolean stopped) {
@@ -85,7 +107,9 @@ final class RawTrader implements Connection.Handler {
     }
 
     void hangUp() {
-        loop.execute(connection::close);
+        if (connection != null) {
+            loop.execute(connection::close);
+        }
         bench.settle();
     }
 
@@ -152,6 +176,7 @@ final class RawTrader implements Connection.Handler {
                 queue("0", "112=" + fields.get(112));
             }
         }
+        listener.accept(fields);
     }
 
     @Override

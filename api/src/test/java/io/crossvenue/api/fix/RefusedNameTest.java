@@ -49,7 +49,7 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void norIsOneThatIsStillBeingSaved() {
+    void norIsOneThatWasRefusedWhileShard0WasAway() {
         enterAndReplace();
         cluster.sessionsDown = true;
         alice.send("G", replace("g1", "41=g0", 500) + "|1=");
@@ -110,7 +110,7 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void anOrderIsNotCalledUnknownWhileRefusedNamesCannotBeRead() {
+    void noNameIsRuledOutWhileThatCannotBeSaved() {
         enterAndReplace();
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         alice = bench.logOn("alice", alice.cursor);
@@ -123,8 +123,8 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
-    @CsvSource({"41=nosuch, 35=9 11=g2", "41=g1, 35=j 379=g2 380=0"})
-    void aNameThatOnlyShard0CanTraceHoldsUpNoOtherRequestAndUndoesNone(String name, String answer) {
+    @CsvSource({"41=nosuch, 35=j 379=g2 380=1", "41=g1, 35=j 379=g2 380=1"})
+    void aNameThatWaitsForShard0HoldsUpNoOtherRequestAndUndoesNone(String name, String answer) {
         enterAndReplace();
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
         alice = bench.logOn("alice", alice.cursor);
@@ -159,25 +159,20 @@ class RefusedNameTest extends OneOrderFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norDoesItIfTheNameWasRefusedInTheCancelsOwnSession(boolean read) {
+    void aCancelByARefusedNameEndsTheOldOrderOnlyUntilTheRefusalIsRead(boolean read) {
         enterAndReplace();
         alice.answersTestRequests = read;
         alice.send("G", replace("b", "41=g0", 500).replace("54=1", "54=2"));
-        RawTrader other = secondEngine();
         cluster.holdNextChange();
-        other.send("D", "11=b|" + BUY_100);
+        secondEngine().send("D", "11=b|" + BUY_100);
         alice.send("F", "11=x|41=b|55=RAIN|54=1");
 
-        cluster.release();
-        bench.settle();
-
-        assertThat(cluster.submitted).containsKey("b");
-        assertThat(cluster.all()).containsExactly(cluster.named("a"));
+        assertThat(alice.heard(35, 37, 39, 380)).endsWith(read ? "35=j 380=1" : "35=8 37=K001 39=4");
         assertThat(cluster.named("a").isFinal()).isEqualTo(!read);
     }
 
     @Test
-    void norIfItWasThatOfACancelWhichSucceeded() {
+    void aHeldOrderWithTheNameOfACancelWhichSucceededNeverEnters() {
         enterAndReplace();
         alice.send("F", "11=b|41=g0|55=RAIN|54=1");
         cluster.holdNextChange();
@@ -217,7 +212,8 @@ class RefusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void aReplacementIsNotRefusedUntilItsNameIsSaved() {
+    void aReplacementIsNotRefusedUntilItsReplayWouldBeToo() {
+        keepNumbers();
         enterAndReplace();
         cluster.sessionsDown = true;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
@@ -239,12 +235,11 @@ class RefusedNameTest extends OneOrderFixture {
         String held = RawTrader.frame(alice.body("D", "11=b|" + BUY_100));
 
         other.send(type, fields);
-        assertThat(other.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
+        assertThat(other.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=1", "OrderID(37)");
         alice.write(held);
         bench.settle();
 
         assertThat(cluster.named("a").isFinal()).isFalse();
-        assertThat(cluster.all()).hasSize(type.equals("F") ? 1 : 2);
         assertThat(size()).isEqualTo(200_00);
     }
 
@@ -279,7 +274,7 @@ class RefusedNameTest extends OneOrderFixture {
     void aCancelThatIsRefusedAsOneTooManyIsNotCalledUnknown(boolean inALaterSession) {
         enterAndReplace();
         cluster.answers.shut();
-        for (int n = 0; n < TradingSession.REQUESTS_AND_CANCELS_MAX; n++) {
+        for (int n = 0; n < TradingSession.CANCELS_MAX; n++) {
             alice.queue("F", "11=y" + n + "|41=none|37=K777|55=SNOW|54=1");
         }
         alice.send("F", "11=c|41=a|55=RAIN|54=1");
@@ -303,7 +298,7 @@ class RefusedNameTest extends OneOrderFixture {
 
     @ParameterizedTest
     @ValueSource(booleans = {true, false})
-    void norIsOneThatCameTooLateOrBehindAnother(boolean filled) {
+    void norIsOneThatCameBehindAnotherUnlessItsOrderHasEnded(boolean filled) {
         alice.send("D", "11=a|" + BUY_100);
         if (filled) {
             cluster.fill("a", "alder", 5_000, 100, 0);
@@ -318,25 +313,25 @@ class RefusedNameTest extends OneOrderFixture {
 
         alice.send("H", "11=c|55=RAIN|54=1");
 
-        assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
+        assertThat(alice.heard(35, 39, 380)).containsExactly(filled ? "35=8 39=8" : "35=j 380=1");
     }
 
-    @Test
-    void aHeldOrderIsCalledUnknownOnlyByItsOwnNameAndThenNeverEnters() {
+    @ParameterizedTest
+    @ValueSource(strings = {"g1", "a"})
+    void aHeldOrderThatWasCalledUnknownByAnyNameNeverEnters(String name) {
         String held = RawTrader.frame(alice.body("D", "11=a|" + BUY_100));
-        RawTrader other = secondEngine();
+        RawTrader other = bench.logOn("alice");
         cluster.down = true;
         other.send("G", replace("g1", "41=a", 500));
         cluster.down = false;
-        other = secondEngine();
+        other = bench.logOn("alice");
 
-        other.send("F", "11=x|41=g1|55=RAIN|54=1");
-        assertThat(other.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "of ClOrdID a,");
-        other.send("F", "11=y|41=a|55=RAIN|54=1");
+        other.send("F", "11=x|41=" + name + "|55=RAIN|54=1");
         assertThat(other.heard(35, 39)).containsExactly("35=9 39=8");
         alice.write(held);
         bench.settle();
 
+        assertThat(cluster.submitted).containsKey("a");
         assertThat(cluster.all()).isEmpty();
     }
 
@@ -348,6 +343,7 @@ class RefusedNameTest extends OneOrderFixture {
         alice = bench.logOn("alice", alice.cursor);
         alice.take();
         cluster.lostId = "K001";
+        cluster.historyLost = true;
 
         alice.send(type, fields);
 
@@ -371,6 +367,7 @@ class RefusedNameTest extends OneOrderFixture {
     @ParameterizedTest
     @ValueSource(strings = {"41=a", "41=g0", "41=g1"})
     void aRefusalThatWaitsForShard0HoldsUpNoLaterReplacement(String name) {
+        keepNumbers();
         enterAndReplace();
         cluster.sessionsDown = true;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
@@ -386,6 +383,7 @@ class RefusedNameTest extends OneOrderFixture {
 
     @Test
     void butOneWithTheSameClOrdIdWaitsSoThatTheRefusalIsTrueWhenItIsTold() {
+        keepNumbers();
         enterAndReplace();
         cluster.sessionsDown = true;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
@@ -397,20 +395,19 @@ class RefusedNameTest extends OneOrderFixture {
         assertThat(alice.heard(35, 11)).containsExactly("35=9 11=g1", "35=8 11=g1");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCancelByARefusedNameNeedsNoRoomForATombstone(boolean inALaterSession) {
+    @Test
+    void aCancelByARefusedNameRulesNothingOutFirst() {
         enterAndReplace();
         alice.answersTestRequests = false;
         alice.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
-        cluster.tombstonesFull = true;
+        cluster.cannotRuleOut = true;
 
-        assertServesOnlyItsOwnSession("g1", inALaterSession);
+        assertServesOnlyItsOwnSession("g1", false);
     }
 
     @ParameterizedTest
     @CsvSource({"G, true", "G, false", "F, true", "F, false"})
-    void aRejectedRequestsNameIsSavedOnceShard0IsBack(String type, boolean sessionLasts) {
+    void aRejectedRequestsNameIsNotCalledUnknownInTheNextSession(String type, boolean sessionLasts) {
         enterAndReplace();
         cluster.sessionsDown = true;
         alice.send(type, replace("b", "41=g0", 500) + "|1=");
@@ -422,8 +419,13 @@ class RefusedNameTest extends OneOrderFixture {
         cluster.sessionsDown = false;
         bench.pass(2);
 
-        assertThat(cluster.ledger.refusedNames().all()).hasSize(1);
         assertMustNameItsOrder(bench.logOn("alice"), "b");
+    }
+
+    /** Only an engine that keeps its numbers replays, so only its refusals wait for shard 0. */
+    private void keepNumbers() {
+        alice = bench.connect("alice");
+        alice.send("A", "98=0|108=30|554=alice-key");
     }
 
     private void assertServesOnlyItsOwnSession(String name, boolean inALaterSession) {

@@ -73,7 +73,7 @@ class RequestOrderTest extends OneOrderFixture {
         enterAndReplace();
         String held = RawTrader.frame(alice.body("G", replace("g1", "41=g0", 500)));
         bench.pass(1);
-        bench.logOn("alice").send("G", replace("g2", "41=g0", 50));
+        secondEngine().send("G", replace("g2", "41=g0", 50));
         bench.pass(1);
         alice.write(held);
 
@@ -88,7 +88,7 @@ class RequestOrderTest extends OneOrderFixture {
         enterAndReplace();
         String held = RawTrader.frame(alice.body("G", replace("g1", "41=g0", 500)));
         bench.world.runFor(Duration.ofMillis(300));
-        bench.logOn("alice").send("G", replace("g2", "41=g0", 50));
+        secondEngine().send("G", replace("g2", "41=g0", 50));
         alice.write(held);
 
         assertThat(alice.heard(35, 11)).endsWith("35=9 11=g1");
@@ -100,7 +100,7 @@ class RequestOrderTest extends OneOrderFixture {
     void aReplacementFromAClockThatWasSetBackIsNotUndoneByAnOlderOne(boolean answersTestRequests) {
         enterAndReplace();
         bench.pass(5);
-        RawTrader other = bench.logOn("alice");
+        RawTrader other = secondEngine();
         String held = RawTrader.frame(other.body("G", replace("g1", "41=a", 500)));
         bench.pass(1);
         alice.clockOffsetSec = -2;
@@ -117,7 +117,7 @@ class RequestOrderTest extends OneOrderFixture {
     void norIsOneFromAClockThatStayedBackUntilJustAfterIt() {
         enterAndReplace();
         bench.pass(5);
-        RawTrader other = bench.logOn("alice");
+        RawTrader other = secondEngine();
         alice.clockOffsetSec = -2;
         alice.send("0", "");
         String held = RawTrader.frame(other.body("G", replace("g1", "41=a", 500)));
@@ -251,7 +251,7 @@ class RequestOrderTest extends OneOrderFixture {
     @ParameterizedTest
     @CsvSource({"H, 11=a|55=RAIN|54=1", "F, 11=x|41=a|55=RAIN|54=1", "G, 11=g|41=a|" + BUY_100})
     void anOrderIsNotCalledUnknownUnlessThatCanBeSaved(String type, String fields) {
-        cluster.tombstonesFull = true;
+        cluster.cannotRuleOut = true;
         alice.send(type, fields);
 
         assertThat(alice.heard(35, 39, 380)).containsExactly("35=j 380=4");
@@ -426,7 +426,7 @@ class RequestOrderTest extends OneOrderFixture {
         bench.pass(1);
 
         assertThat(alice.heard(35, 39, 380, 58))
-                .as("the tombstone's answer")
+                .as("the leader's answer")
                 .containsExactly("35=j 380=0 58=history was lost");
     }
 
@@ -445,7 +445,7 @@ class RequestOrderTest extends OneOrderFixture {
     @CsvSource({"100, 300", "300, 100", "100, 100", "0, 2000", "2000, 2001"})
     void theLaterOfTwoHeldReplacementsFromDifferentSessionsStands(long firstComesMillis, long lastComesMillis) {
         enterAndReplace();
-        RawTrader other = bench.logOn("alice");
+        RawTrader other = secondEngine();
         bench.pass(1);
         String first = RawTrader.frame(alice.body("G", replace("g1", "41=a", 500)));
         bench.world.runFor(Duration.ofMillis(300));
@@ -516,13 +516,11 @@ class RequestOrderTest extends OneOrderFixture {
         cluster.holdNextChange();
         alice.send("G", replace("g1", "41=g0", 50));
         cluster.down = true;
-        for (int n = 1; n < TradingSession.REQUESTS_AND_CANCELS_MAX; n++) {
+        for (int n = 1; n < TradingSession.CANCELS_MAX; n++) {
             alice.queue("F", "11=y" + n + "|41=a|55=RAIN|54=1");
         }
         bench.pass(2);
-        assertThat(alice.heard(35, 380))
-                .filteredOn("35=j 380=4"::equals)
-                .hasSize(TradingSession.REQUESTS_AND_CANCELS_MAX - 1);
+        assertThat(alice.heard(35, 380)).filteredOn("35=j 380=4"::equals).hasSize(TradingSession.CANCELS_MAX - 1);
         cluster.down = false;
 
         alice.send("F", "11=x|41=snow|55=SNOW|54=1");

@@ -5,7 +5,6 @@ import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.session.RefusedNames;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +69,7 @@ class ReusedNameTest extends OneOrderFixture {
     }
 
     @Test
-    void aSaveThatIsTriedAgainDoesNotBringTheNameBack() {
+    void soDoesThatOfOneThatTookTheNameOfAMalformedReplacement() {
         cluster.sessionsDown = true;
         alice.send("G", replace("b", "41=a", 500) + "|1=");
         cluster.sessionsDown = false;
@@ -108,7 +107,7 @@ class ReusedNameTest extends OneOrderFixture {
     void aNameLapsesHoweverManyRefusalsFollowIt() {
         alice.answersTestRequests = false;
         refuse("b", "a");
-        for (int n = 0; n <= RefusedNames.PER_TRADER_MAX; n++) {
+        for (int n = 0; n <= OrderNames.REFUSED_MAX; n++) {
             refuse("other", "a");
         }
         answerReadRequests(alice);
@@ -126,7 +125,7 @@ class ReusedNameTest extends OneOrderFixture {
 
         alice.send("G", "11=e|41=b|55=RAIN|54=1|40=2|59=1|" + terms);
 
-        assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=0", "K001");
+        assertThat(alice.heard(35, 380, 58)).singleElement().asString().contains("35=j 380=1", "OrderID(37)");
         assertThat(size()).isEqualTo(200_00);
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.ledger.Command;
@@ -585,9 +586,9 @@ class StockEngineTest {
     }
 
     private void assertNoCopyCanEnter(String clOrdId) {
-        assertThatThrownBy(() -> cluster.enter(clOrdId, cluster.submitted.get(clOrdId)))
+        assertThatThrownBy(() -> cluster.deliverLate(clOrdId))
                 .isInstanceOfSatisfying(
-                        Refusal.class, refusal -> assertThat(refusal.kind()).isEqualTo(Refusal.Kind.NEVER_ENTERED));
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(RefusalCode.SUPERSEDED));
         assertThat(cluster.all()).hasSize(1);
     }
 

@@ -14,6 +14,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -36,7 +37,7 @@ import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -243,27 +244,18 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> setTombstone(OrderKey key, Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, OwnOrders own) {
         throw new UnsupportedOperationException();
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
+    public CompletableFuture<OpenedSession> openSession(
+            FixSession.Id id, long connection, boolean reset, Timing timing) {
         throw new UnsupportedOperationException();
     }
 
     @Override
     public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
         throw new UnsupportedOperationException();
     }
 

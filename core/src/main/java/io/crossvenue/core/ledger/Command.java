@@ -31,6 +31,7 @@ public sealed interface Command
                 HistoryCommand,
                 OrderEdit,
                 SessionCommand,
+                TombstoneReplay.Logged,
                 ShardCommand {
     /** Returns whether anything changed. A command that throws a {@code Refusal} has changed nothing. */
     boolean applyTo(Ledger ledger, long atMicros);

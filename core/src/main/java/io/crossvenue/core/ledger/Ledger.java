@@ -30,7 +30,7 @@ import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpochs;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,8 +50,8 @@ public final class Ledger {
     private final OrderTable orders;
     private final HistoryIntegrity history;
     private final FixSessions sessions;
-    private final RefusedNames refusedNames;
-    private final Tombstones tombstones;
+    private final SessionEpochs epochs;
+    private final TombstoneReplay tombstoneReplay;
     private final Map<String, Note> quarantines = new LinkedHashMap<>();
     private final Map<String, LastMarket> markets = new LinkedHashMap<>();
     private final DeskRevisions revisions;
@@ -109,7 +109,8 @@ public final class Ledger {
                         List.of(),
                         List.of(),
                         List.of(),
-                        null),
+                        null,
+                        List.of()),
                 listener);
     }
 
@@ -129,8 +130,8 @@ public final class Ledger {
         revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
         sessions = new FixSessions(state.sessions());
-        refusedNames = new RefusedNames(state.refusedNames());
-        tombstones = new Tombstones(state.tombstones());
+        epochs = new SessionEpochs(state.epochs());
+        tombstoneReplay = new TombstoneReplay(state.tombstones());
         cancels = new StandingCancels(Objects.requireNonNullElse(state.cancels(), StandingCancels.State.NONE));
         this.orders = orders;
         sweeper = new KillSweeper(this, Objects.requireNonNullElse(state.kills(), KillSweeps.NONE));
@@ -174,13 +175,14 @@ public final class Ledger {
                 sessions.all(),
                 history.state(),
                 followUps(),
-                tombstones.all(),
+                tombstoneReplay.all(),
                 kills(),
                 rules,
                 desk().stops(),
                 List.copyOf(markets.values()),
-                refusedNames.all(),
-                cancels.state());
+                List.of(),
+                cancels.state(),
+                epochs.all());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -200,8 +202,8 @@ public final class Ledger {
         return sessions.get(id);
     }
 
-    public RefusedNames refusedNames() {
-        return refusedNames;
+    public SessionEpochs epochs() {
+        return epochs;
     }
 
     /** The connections among these that no longer hold their sessions. */
@@ -258,8 +260,8 @@ public final class Ledger {
         return rules;
     }
 
-    public Tombstones tombstones() {
-        return tombstones;
+    TombstoneReplay tombstoneReplay() {
+        return tombstoneReplay;
     }
 
     public StandingCancels cancels() {
@@ -305,6 +307,9 @@ public final class Ledger {
         }
         if (rules == LedgerRules.UP_TO_0_3) {
             history.earlierLossesAreUnnamed();
+        }
+        if (next.atLeast(LedgerRules.FROM_0_5)) {
+            tombstoneReplay.end();
         }
         rules = next;
         return true;
@@ -385,7 +390,6 @@ public final class Ledger {
             // Not yet a final refusal, since a later leader's stamps may be earlier than this one.
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
-        tombstones.requireNone(key, terms);
         cancels.checkSubmit(key, terms, atMicros);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");

@@ -10,7 +10,7 @@ import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param desk every revision, in snapshots of the first release; later ones have {@code wholeDesk} instead
  * @param quarantines why routing has stopped, with the venue as each note's author
  * @param clockMicros see {@link Ledger#clockMicros}
+ * @param refusedNames only in snapshots of release 0.4.0, and ignored
  */
 public record LedgerState(
         long lastNumber,
@@ -36,14 +37,16 @@ public record LedgerState(
         List<FixSession> sessions,
         @Nullable HistoryState history,
         @Nullable FollowUps followUps,
-        List<Tombstones.Tombstone> tombstones,
+        List<TombstoneReplay.Tombstone> tombstones,
         @Nullable KillSweeps kills,
         LedgerRules rules,
         List<DeskStop> stops,
         List<LastMarket> markets,
-        List<RefusedNames.Name> refusedNames,
-        StandingCancels.@Nullable State cancels) {
+        List<TombstoneReplay.RefusedName> refusedNames,
+        StandingCancels.@Nullable State cancels,
+        List<SessionEpoch> epochs) {
     public LedgerState {
+        epochs = Objects.requireNonNullElse(epochs, List.of());
         refusedNames = Objects.requireNonNullElse(refusedNames, List.of());
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
         stops = Objects.requireNonNullElse(stops, List.of());
@@ -73,6 +76,7 @@ public record LedgerState(
                 stops,
                 markets,
                 refusedNames,
-                cancels);
+                cancels,
+                epochs);
     }
 }

@@ -1,19 +1,16 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 
 /** The commands that keep traders' FIX sessions. */
 public sealed interface SessionCommand extends Command {
-    /** No copy of a FIX order that is being rejected may become an order. */
-    @StoredAs("FenceOrder")
-    record SetTombstone(Tombstones.Tombstone tombstone) implements SessionCommand {
+    /** From here on the shard takes no order or replacement from an earlier epoch of the session. */
+    record RaiseEpoch(SessionEpoch epoch) implements SessionCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            ledger.advanceClock(ledger.tombstones().set(tombstone, atMicros));
-            return true;
+            return ledger.epochs().raise(epoch);
         }
     }
 
@@ -30,15 +27,6 @@ public sealed interface SessionCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.sessions().save(sessions);
-        }
-    }
-
-    /** These FIX replacements and cancels are being refused. */
-    record SaveRefusedNames(List<RefusedNames.Name> names) implements SessionCommand {
-        @Override
-        public boolean applyTo(Ledger ledger, long atMicros) {
-            names.forEach(ledger.refusedNames()::add);
-            return true;
         }
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * What an order keeps of the FIX message that entered it. A repeat is another message, so none of this is compared.
  *
- * @param token tells this message from any other with the same ClOrdID
+ * @param token tells this message from any other with the same ClOrdID; 0 if it was marked as sent before
  * @param staleAtMicros past this time the message can no longer become an order
  * @param routing the header fields that address the order's reports
  */

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.config.ClusterInit;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -26,7 +25,6 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
@@ -95,11 +93,9 @@ class BusyFoldersTest extends ReleasedFolders {
 
     private static void checkFix(Routers routers, String half) {
         assertThat(routers.ask(front -> front.openSession(new FixSession.Id("ann", half), 9, false, front.now()))
+                        .was()
                         .nextOut())
                 .isEqualTo(42);
-        assertThat(routers.ask(front -> front.refusedName(key(half + "-refused")))
-                        .order())
-                .isEqualTo(new OrderRef.ByKey(key(half + "-1")));
     }
 
     /** The position limit leaves room for just what the orders' fills and open sizes have not taken. */
@@ -203,18 +199,13 @@ class BusyFoldersTest extends ReleasedFolders {
 
     private static void useFix(Routers routers, String half) {
         FixSession.Id id = new FixSession.Id("ann", half);
-        FixSession opened = routers.ask(front -> front.openSession(id, 7, true, front.now()));
+        FixSession opened = routers.ask(front -> front.openSession(id, 7, true, front.now()))
+                .was();
         FixSession.Checkpoint read = new FixSession.Checkpoint(30, 40, List.of(5L));
         routers.ask(front -> front.saveSessions(
                 List.of(new FixSession(id, 7, 1, opened.origin(), read, null, 42, 3, false, List.of(8L)))));
-        routers.ask(front -> front.saveRefusedNames(
-                List.of(new RefusedNames.Name(key(half + "-refused"), new OrderRef.ByKey(key(half + "-1"))))));
         long staleAtMicros = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 30_000_000;
         Terms byFix = buy(12).with(OrderOptions.NONE.withFix(new FixOrigin(3, staleAtMicros, List.of())));
-        assertThat(routers.refusal(routers.leader()
-                        .send(front -> front.setTombstone(key(half + "-rejected"), byFix, staleAtMicros))))
-                .isEqualTo(Refusal.Kind.NEVER_ENTERED);
-        attempt(routers, front -> front.submit(key(half + "-rejected"), byFix));
         routers.ask(front -> front.submit(key(half + "-fix"), byFix));
         routers.await(() -> routers.order(half + "-fix").isFinal());
     }

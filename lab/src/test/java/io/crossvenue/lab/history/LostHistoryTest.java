@@ -118,7 +118,8 @@ class LostHistoryTest {
 
         assertThatThrownBy(() -> routers.rest("forgotten")).hasMessageContaining(forgotten.id());
         assertThat(submit("forgotten later", buy(1))).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("forgotten"), buy(1), 1))))
+        assertThat(routers.refusal(
+                        routers.leader().send(front -> front.ruleOut(Routers.EPOCH, key("forgotten"), buy(1), null))))
                 .isEqualTo(Kind.FORGOTTEN);
         assertThat(routers.childrenAtVenue()).isEqualTo(32);
     }
@@ -191,13 +192,13 @@ class LostHistoryTest {
     @Test
     void noClOrdIdIsCalledUnknownAfterALossSinceItMayBeALostReplacements() {
         List<Storage.Image> backups = backUp();
-        long staleAtMicros = routers.trade("forgotten", 7).createdAtMicros() + 120_000_000;
-        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("g0"), null, staleAtMicros))))
+        routers.trade("forgotten", 7);
+        assertThat(routers.refusal(routers.leader().send(front -> front.ruleOut(Routers.EPOCH, key("g0"), null, null))))
                 .isEqualTo(Kind.NEVER_ENTERED);
         restore(backups);
         acceptTheLoss();
 
-        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key("g1"), null, staleAtMicros))))
+        assertThat(routers.refusal(routers.leader().send(front -> front.ruleOut(Routers.EPOCH, key("g1"), null, null))))
                 .isEqualTo(Kind.FORGOTTEN);
     }
 

@@ -26,6 +26,8 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Disk;
@@ -82,6 +84,7 @@ import java.util.stream.Stream;
 /** Real routers and one real venue on virtual machines. The venue always has plenty of C0 to sell at 0.50. */
 final class Routers {
     static final Trader ANN = new Trader("ann", Role.TRADER, List.of(), Limits.UNSET);
+    static final SessionEpoch EPOCH = new SessionEpoch(new FixSession.Id("ann", "engine"), 1, 0);
 
     static final Terms RESTING = new Terms(Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTC, 0);
     static final Duration PATIENCE = Duration.ofSeconds(30);

@@ -233,8 +233,7 @@ class VenueAwayAtStartTest {
 
         assertThat(answersAbout(byId)).containsOnly(Refusal.Kind.FORGOTTEN);
         assertThat(answersAbout(new OrderRef.ByKey(key))).containsOnly(Refusal.Kind.MAY_BE_LOST);
-        long staleAtMicros = routers.world.wallMicros() + 1_000_000;
-        assertThat(routers.refusal(routers.leader().send(front -> front.setTombstone(key, null, staleAtMicros))))
+        assertThat(routers.refusal(routers.leader().send(front -> front.ruleOut(Routers.EPOCH, key, null, null))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
 
         routers.runFor(30_000);

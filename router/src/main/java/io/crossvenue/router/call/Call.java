@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.OrderKey;
@@ -14,7 +15,6 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,9 +36,9 @@ public sealed interface Call {
     /** Answered with {@link Notice.One}. */
     record Submit(OrderKey key, Terms terms) implements Call, Write {}
 
-    /** Answered with {@link Notice.One} if the key names an order, and otherwise refused as never entered. */
-    @StoredAs("Fence")
-    record SetTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) implements Call, Write {}
+    /** See {@code Front.ruleOut}. Answered with {@link Notice.One}, or refused. It changes no order, so it is no {@link Write}. */
+    record RuleOut(
+            OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own) implements Call {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call, Write {}
@@ -117,12 +117,6 @@ public sealed interface Call {
 
     /** For shard 0 alone. Answered with {@link Notice.Saved}. */
     record SaveSessions(List<FixSession> sessions) implements Call, Write {}
-
-    /** For shard 0 alone. Answered with {@link Notice.Saved}. */
-    record SaveRefusedNames(List<RefusedNames.Name> names) implements Call, Write {}
-
-    /** For shard 0 alone. Answered with {@link Notice.NameIs}, or refused as not found. */
-    record ShowRefusedName(OrderKey key) implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
     record Revise(long token, DeskChange change) implements Call, Write {}

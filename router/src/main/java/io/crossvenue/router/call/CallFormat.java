@@ -7,6 +7,8 @@ import io.crossvenue.core.format.EncodingException;
 import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.format.SessionFormat;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 
 /** The binary form of the calls that come with every order or read. */
 final class CallFormat {
@@ -85,11 +87,21 @@ final class CallFormat {
         out.number(timing.lapsesMicros())
                 .flag(timing.fixed())
                 .number(timing.seenRevision())
-                .number(timing.copyStaleMicros());
+                .optional(timing.epoch(), CallFormat::epoch);
     }
 
     private static Timing timing(ByteReader in) {
-        return new Timing(RequestFormat.date(in), in.number(), in.flag(), in.intNumber(), in.number());
+        return new Timing(
+                RequestFormat.date(in), in.number(), in.flag(), in.intNumber(), in.optional(CallFormat::epoch));
+    }
+
+    private static void epoch(ByteWriter out, SessionEpoch epoch) {
+        out.text(epoch.session().trader()).text(epoch.session().senderCompId());
+        out.number(epoch.logon()).number(epoch.raises());
+    }
+
+    private static SessionEpoch epoch(ByteReader in) {
+        return new SessionEpoch(new FixSession.Id(in.text(), in.text()), in.number(), in.number());
     }
 
     private static void ref(ByteWriter out, OrderRef ref) {

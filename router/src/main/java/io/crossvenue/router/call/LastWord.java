@@ -10,7 +10,6 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.Revision;
-import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
@@ -93,14 +92,6 @@ public record LastWord(Timing timing, long nowMicros) {
     public void checkUnchangedSince(long changedMicros, String what) {
         if (nowMicros - timing.date().earliestMicros() > HELD_MICROS) {
             refuseIfOvertaken(compare(ChangeDate.at(changedMicros)), what);
-        }
-    }
-
-    /** A tombstone keeps out the FIX messages that are stale by its time, and the log's clock stands in for those that have gone. */
-    public void checkNotKeptOut(Ledger ledger, OrderKey amendment) {
-        long keptOutMicros = Math.max(ledger.tombstones().staleAtMicros(amendment), ledger.clockMicros() - 1);
-        if (timing.copyStaleMicros() != 0 && timing.copyStaleMicros() <= keptOutMicros) {
-            throw new Refusal(Kind.OVERTAKEN, "a copy of this request has been refused, so it can never take effect");
         }
     }
 

@@ -10,7 +10,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
 import java.util.List;
 
@@ -70,11 +70,8 @@ public sealed interface Notice {
      */
     record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
 
-    /** What a refused FIX request was for. */
-    record NameIs(long id, RefusedNames.Name name) implements Notice {}
-
-    /** A FIX session as its last connection left it. */
-    record SessionWas(long id, FixSession session) implements Notice {}
+    /** A FIX session as its last connection left it, and the new connection's epoch. */
+    record SessionWas(long id, FixSession session, SessionEpoch epoch) implements Notice {}
 
     /** No order has the id, and none can enter under it until this time. */
     record Barred(long id, long untilMicros) implements Notice {}

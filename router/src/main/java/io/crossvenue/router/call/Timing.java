@@ -3,6 +3,8 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.session.SessionEpoch;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a leader needs to tell whether a change is still its caller's last word. Times are by the cluster's clock.
@@ -10,11 +12,16 @@ import io.crossvenue.core.RefusalCode;
  * @param lapsesMicros when it becomes too old to take effect; 0 for never. A cancel, a kill or a revocation ignores it.
  * @param fixed a repeat would have the same date, so there is no use in inviting one
  * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
- * @param copyStaleMicros of a FIX message, for tombstones to judge it by; else 0
+ * @param epoch of the FIX session that makes the call; else null
  */
-public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seenRevision, long copyStaleMicros) {
+public record Timing(
+        ChangeDate date,
+        long lapsesMicros,
+        boolean fixed,
+        int seenRevision,
+        @Nullable SessionEpoch epoch) {
     /** For a call that changes nothing, or that a router makes for itself. */
-    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, 0);
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null);
 
     /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
     public static final long AGE_MAX_MICROS = 3_000_000;
@@ -31,7 +38,7 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
      */
     public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
         ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
-        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, 0);
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null);
     }
 
     /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
@@ -41,7 +48,7 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
                 Math.min(lapsesMicros, micros + DECIDED_AGE_MAX_MICROS),
                 micros <= date.earliestMicros(),
                 seenRevision,
-                copyStaleMicros);
+                epoch);
     }
 
     public boolean statesDecision() {
@@ -55,11 +62,15 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
     }
 
     private Timing with(ChangeDate other) {
-        return new Timing(other, lapsesMicros, fixed, seenRevision, copyStaleMicros);
+        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch);
+    }
+
+    public Timing in(SessionEpoch sessionEpoch) {
+        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch);
     }
 
     public Timing seeing(int revision) {
-        return new Timing(date, lapsesMicros, fixed, revision, copyStaleMicros);
+        return new Timing(date, lapsesMicros, fixed, revision, epoch);
     }
 
     /** For one of a request's changes, which follow each other in the order of their indexes. */
@@ -69,12 +80,12 @@ public record Timing(ChangeDate date, long lapsesMicros, boolean fixed, int seen
 
     /** For the rest of a job that was begun in time. */
     public Timing ageless() {
-        return new Timing(date, 0, fixed, seenRevision, copyStaleMicros);
+        return new Timing(date, 0, fixed, seenRevision, epoch);
     }
 
     /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
     public Timing forGood() {
-        return new Timing(date, 0, true, seenRevision, copyStaleMicros);
+        return new Timing(date, 0, true, seenRevision, epoch);
     }
 
     public void requireInTime(long nowMicros) {

@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -21,7 +22,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -149,13 +150,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> setTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros) {
+    public CompletableFuture<Order> ruleOut(
+            SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own) {
         return map(
-                one(
-                        shardOf(key.contract()),
-                        key.trader(),
-                        new Call.SetTombstone(key, terms, staleAtMicros),
-                        Timing.NONE),
+                one(shardOf(key.contract()), key.trader(), new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch)),
                 Accepted::order);
     }
 
@@ -296,10 +294,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing) {
+    public CompletableFuture<OpenedSession> openSession(
+            FixSession.Id id, long connection, boolean reset, Timing timing) {
         return map(
                 call(0, id.trader(), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
-                Notice.SessionWas::session);
+                was -> new OpenedSession(was.session(), was.epoch()));
     }
 
     @Override
@@ -307,16 +306,6 @@ public final class ClusterFront implements Front {
         return map(
                 call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
                 Notice.SessionsSaved::displaced);
-    }
-
-    @Override
-    public CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names) {
-        return call(0, "", new Call.SaveRefusedNames(names), Notice.Saved.class);
-    }
-
-    @Override
-    public CompletableFuture<RefusedNames.Name> refusedName(OrderKey key) {
-        return map(call(0, "", new Call.ShowRefusedName(key), Notice.NameIs.class), Notice.NameIs::name);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -17,7 +18,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
-import io.crossvenue.core.session.RefusedNames;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
@@ -79,12 +80,13 @@ public interface Front {
     CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing);
 
     /**
-     * Gives the order that has this key. If there is none, it fails with {@code NEVER_ENTERED} once no FIX message with
-     * the key that is stale by this time can become an order or an amendment.
+     * Gives the order that has this ClOrdID, as its own, a replacement's or a cancel's. If there is none, it fails with
+     * {@code NEVER_ENTERED} once no call from an earlier epoch of the session can make an order or an amendment on that shard.
      *
      * @param terms of the order that is being rejected; null for any other request
+     * @param own if given, it fails with {@code CONFLICT} instead while the trader may mean an open order by the ClOrdID
      */
-    CompletableFuture<Order> setTombstone(OrderKey key, @Nullable Terms terms, long staleAtMicros);
+    CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own);
 
     default CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
         return cancel(viewer, order, null);
@@ -154,15 +156,10 @@ public interface Front {
      * Hands a trader's FIX session to a new connection, and gives it as the last one left it. It fails if the trader's keys
      * have changed since {@link #desk}.
      */
-    CompletableFuture<FixSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing);
+    CompletableFuture<OpenedSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing);
 
     /** Gives the connections whose sessions were not saved, because later Logons have taken them over. */
     CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions);
-
-    CompletableFuture<?> saveRefusedNames(List<RefusedNames.Name> names);
-
-    /** What the refused FIX request with this key was for, or else {@code NOT_FOUND}. */
-    CompletableFuture<RefusedNames.Name> refusedName(OrderKey key);
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
@@ -239,6 +236,9 @@ public interface Front {
      * @param next null after the last page; one with long histories may hold fewer orders than its limit
      */
     record Page(List<Order> orders, @Nullable Cursor next) {}
+
+    /** A FIX session as its last connection left it, and the epoch of the connection that has it now. */
+    record OpenedSession(FixSession was, SessionEpoch epoch) {}
 
     /** What a replica last said of itself. */
     record ReplicaView(int shard, int router, ReplicaStatus status, VenueContact contact) {}

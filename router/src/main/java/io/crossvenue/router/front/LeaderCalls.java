@@ -126,13 +126,15 @@ final class LeaderCalls {
     private static int room(Call call) {
         if (call instanceof Call.ShowQuote) {
             return PENDING_MAX / 10;
-        } else if (call instanceof Call.Submit || call instanceof Call.SetTombstone || call instanceof Call.Amend) {
+        } else if (call instanceof Call.Submit || call instanceof Call.Amend) {
             return PENDING_MAX;
         } else if (call instanceof Call.RenewLease) {
             return PENDING_MAX + PENDING_MAX / 2;
         }
-        boolean cancel =
-                call instanceof Call.Cancel || call instanceof Call.CancelOrBar || call instanceof Call.CancelAll;
+        boolean cancel = call instanceof Call.Cancel
+                || call instanceof Call.CancelOrBar
+                || call instanceof Call.CancelAll
+                || call instanceof Call.RuleOut;
         return (cancel ? 2 : 3) * PENDING_MAX;
     }
 

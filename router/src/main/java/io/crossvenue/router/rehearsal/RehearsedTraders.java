@@ -89,7 +89,7 @@ final class RehearsedTraders implements Front.StreamListener {
         }
         if (serial % 10 == 0) {
             front.openSession(new FixSession.Id(trader.name(), "REHEARSAL"), serial, true, front.now())
-                    .thenAccept(session -> front.saveSessions(List.of(session)));
+                    .thenAccept(opened -> front.saveSessions(List.of(opened.was())));
             front.confirmDesk();
         }
     }

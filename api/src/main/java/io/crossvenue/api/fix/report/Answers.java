@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Answers {
     // BusinessRejectReasons.
     public static final int NOT_ACCEPTED = 0;
+    private static final int UNKNOWN_ID = 1;
     public static final int UNSUPPORTED_TYPE = 3;
     public static final int NOT_AVAILABLE = 4;
     // CxlRejReasons and OrdRejReasons.
@@ -132,11 +133,23 @@ public final class Answers {
                             .number(Tag.CXL_REJ_REASON, UNKNOWN_ORDER_TO_CHANGE)
                             .text(Tag.TEXT, refusal.detail()));
         } else {
-            int reason = refusal.kind() == Refusal.Kind.FORGOTTEN || refusal.kind() == Refusal.Kind.CONFLICT
-                    ? NOT_ACCEPTED
-                    : NOT_AVAILABLE;
-            rejectMessage(request.origin(), reason, refusal.detail());
+            rejectMessage(request.origin(), refusal);
         }
+    }
+
+    /** Refuses a request whose order was not found, and that is not told "unknown order". */
+    public void rejectMessage(Origin origin, Refusal refusal) {
+        int reason = switch (refusal.kind()) {
+            case CONFLICT -> UNKNOWN_ID;
+            case FORGOTTEN, NOT_ALLOWED -> NOT_ACCEPTED;
+            default -> NOT_AVAILABLE;
+        };
+        rejectMessage(origin, reason, refusal.detail());
+    }
+
+    /** Whether a request that found no order, and has this refusal, is promised that none has its name or will get it. */
+    public static boolean rulesOut(Refusal refusal) {
+        return meansUnknown(refusal) || refusal.kind() == Refusal.Kind.CONFLICT;
     }
 
     /** Whether a request that found no order, and has this refusal, is told "unknown order". */

@@ -1,6 +1,5 @@
 package io.crossvenue.api.fix.session;
 
-import io.crossvenue.core.session.RefusedNames;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
 import java.util.LinkedHashMap;
@@ -12,6 +11,8 @@ import java.util.concurrent.TimeUnit;
 final class ReadProbe {
     /** A gap fill or a reset can swallow a TestRequest. */
     private static final long AGAIN_NS = TimeUnit.SECONDS.toNanos(5);
+
+    private static final int UNREAD_MAX = 1_000;
 
     private final Loop loop;
     private final AcceptorSession session;
@@ -29,7 +30,7 @@ final class ReadProbe {
     void add(Runnable task) {
         probes++;
         asked.put(lastId(), task);
-        if (asked.size() > RefusedNames.PER_TRADER_MAX) {
+        if (asked.size() > UNREAD_MAX) {
             // A name that lapses early is refused, where one that never lapsed could reach the wrong order.
             runOldest();
         }

@@ -12,7 +12,6 @@ import io.crossvenue.core.ledger.HandSettlement;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.SessionCommand;
-import io.crossvenue.core.ledger.Tombstones;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
@@ -21,6 +20,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.RouterEvent;
@@ -49,8 +49,8 @@ public final class OrderHandler {
     private final EntryDeadline deadline;
     private final AnswerOptions options;
 
-    /** What the archive has under an id, and the trader's holding. */
-    private record Stored(@Nullable Order order, Holding holding) {}
+    /** What the archive has under an id, under a cancel with that id, and as the trader's holding. */
+    private record Stored(@Nullable Order order, @Nullable Order cancelled, Holding holding) {}
 
     public OrderHandler(
             RouterContext context,
@@ -70,7 +70,7 @@ public final class OrderHandler {
 
     public void addTo(CallHandlers handlers) {
         handlers.on(Call.Submit.class, this::submit);
-        handlers.on(Call.SetTombstone.class, this::setTombstone);
+        handlers.on(Call.RuleOut.class, this::ruleOut);
         handlers.on(Call.ShowQuote.class, this::quote);
         handlers.on(Call.Cancel.class, this::cancel);
         handlers.on(Call.CancelOrBar.class, this::cancelOrBar);
@@ -85,6 +85,7 @@ public final class OrderHandler {
         check(caller, key, (earlier, checked) -> {
             if (earlier == null) {
                 requireNotForgotten(key);
+                raiseEpoch(caller);
             }
             if (earlier == null && term.overloaded()) {
                 host.count(RouterEvent.OVERLOADED);
@@ -122,18 +123,14 @@ public final class OrderHandler {
         }
     }
 
-    private void setTombstone(Caller caller, Call.SetTombstone call) {
+    private void ruleOut(Caller caller, Call.RuleOut call) {
         check(caller, call.key(), (earlier, checked) -> {
             if (earlier != null) {
                 answer(caller, earlier, false);
                 return;
             }
+            raiseEpoch(caller);
             Terms rejected = call.terms();
-            if (rejected == null) {
-                ahead().tombstones().requireShareLeft(call.key(), term.wallMicros());
-            }
-            term.leader.propose(
-                    new SessionCommand.SetTombstone(new Tombstones.Tombstone(call.key(), call.staleAtMicros())));
             if (rejected != null) {
                 requireNotForgotten(call.key());
                 deadline.check(rejected);
@@ -141,8 +138,19 @@ public final class OrderHandler {
             } else {
                 deadline.requireNoLostNames();
             }
-            throw Tombstones.refusal();
+            if (call.own() != null) {
+                call.own().requireNoneMeant(ahead().orders(), call.key());
+            }
+            throw new Refusal(Kind.NEVER_ENTERED, "unknown order");
         });
+    }
+
+    /** Refuses a FIX session's call that a later one has left behind, and otherwise leaves the earlier ones behind. */
+    private void raiseEpoch(Caller caller) {
+        SessionEpoch epoch = caller.envelope().timing().epoch();
+        if (epoch != null) {
+            term.leader.propose(new SessionCommand.RaiseEpoch(epoch));
+        }
     }
 
     private void quote(Caller caller, Call.ShowQuote call) {
@@ -228,7 +236,7 @@ public final class OrderHandler {
                     }
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
-                    lastWord.checkNotKeptOut(ahead(), order.keyOf(amendment));
+                    raiseEpoch(caller);
                     keepingRefusal(order, amendment, () -> {
                         lastWord.checkAmendment(order);
                         requireLogKeepsUp();
@@ -299,24 +307,38 @@ public final class OrderHandler {
         }
     }
 
-    /** Gives the order that already has this key, if any, and what the ledger must be told of the search. */
+    /**
+     * Gives the order that already has this key, if any, and what the ledger must be told of the search. FIX uses each ClOrdID
+     * once, so for a FIX session an order also has the key of its cancel.
+     */
     private void check(Caller caller, OrderKey key, BiConsumer<@Nullable Order, Command.Checked> then) {
+        OrderKey ofCancel = caller.envelope().timing().epoch() == null ? null : key.ofCancel(key.clientOrderId());
         Order known = ahead().orders().byKey(key);
-        boolean needsHolding = ahead().desk().limitsOf(key.trader()).position() != 0;
+        boolean mustRead = ahead().desk().limitsOf(key.trader()).position() != 0
+                || (ofCancel != null && lookup.surelyNew(ofCancel) == null);
         Command.Checked quick =
-                known != null ? new Command.Checked(0, Holding.NONE) : needsHolding ? null : lookup.surelyNew(key);
+                known != null ? new Command.Checked(0, Holding.NONE) : mustRead ? null : lookup.surelyNew(key);
         if (quick != null) {
-            then.accept(known, quick);
+            then.accept(known != null ? known : inMemoryOr(ofCancel, null), quick);
             return;
         }
         lookup.read(
                 caller,
-                orders -> new Stored(orders.byKey(key), orders.holding(key.trader(), key.contract())),
+                orders -> new Stored(
+                        orders.byKey(key),
+                        ofCancel == null ? null : orders.byKey(ofCancel),
+                        orders.holding(key.trader(), key.contract())),
                 (stored, through) -> {
-                    Order meanwhile = ahead().orders().byKey(key);
+                    Order named = inMemoryOr(key, stored.order);
                     then.accept(
-                            meanwhile != null ? meanwhile : stored.order, new Command.Checked(through, stored.holding));
+                            named != null ? named : inMemoryOr(ofCancel, stored.cancelled),
+                            new Command.Checked(through, stored.holding));
                 });
+    }
+
+    private @Nullable Order inMemoryOr(@Nullable OrderKey key, @Nullable Order stored) {
+        Order known = key == null ? null : ahead().orders().byKey(key);
+        return known == null ? stored : known;
     }
 
     private void find(Caller caller, String owner, OrderRef ref, Consumer<Order> then) {

@@ -67,7 +67,7 @@ final class LeaderService {
         new DeskHandler(context, term, committed, desk, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
         new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);
-        new SessionCalls(context, term, confirmations).addTo(handlers);
+        new SessionCalls(context, term).addTo(handlers);
         new ShardCalls(context, term, committed, market, confirmations).addTo(handlers);
     }
 
@@ -98,8 +98,9 @@ final class LeaderService {
             } else {
                 queue.offer(submit.key().trader(), caller);
             }
-        } else if (caller.envelope().call() instanceof Call.SetTombstone
-                && history.reopening().closed()) {
+        } else if (caller.envelope().call() instanceof Call.RuleOut ruleOut
+                && history.reopening().closed()
+                && term.leader.ahead().orders().byKey(ruleOut.key()) == null) {
             history.reopening().await(caller, () -> take(caller));
         } else {
             serve(caller);

@@ -10,20 +10,18 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One API thread's connections, and what they share. It is used only on that thread's loop. */
-final class Room implements CutOff.Listener {
+final class FixConnections implements CutOff.Listener {
     final ApiThread apiThread;
     final SessionSaver saver;
-    final RefusedNameSaver refusedNames;
     final LeftCancels leftCancels;
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
     private @Nullable FixPort port;
     private boolean inquiring;
 
-    Room(Host host, ApiThread apiThread) {
+    FixConnections(Host host, ApiThread apiThread) {
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
-        refusedNames = new RefusedNameSaver(apiThread.front(), apiThread.loop());
         leftCancels = new LeftCancels(host, apiThread.loop());
     }
 

@@ -11,7 +11,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Starts one order's requests one after the other, in the order sent, whichever of its names each uses. */
-final class RequestTurns {
+final class RequestSlots {
     static final long CANCEL_PATIENCE_NS = TimeUnit.MILLISECONDS.toNanos(500);
 
     /** The name under which long answers take turns. */
@@ -28,18 +28,7 @@ final class RequestTurns {
 
     private int unfinished;
 
-    /** @param stepAside lets the order's later requests start, since this one can no longer change it */
-    record Turn(Runnable stepAside, Runnable done) {
-        /** The task runs once the request has been answered. */
-        Turn andOnceDone(Runnable task) {
-            return new Turn(stepAside, () -> {
-                task.run();
-                done.run();
-            });
-        }
-    }
-
-    RequestTurns(SessionTasks tasks) {
+    RequestSlots(SessionTasks tasks) {
         this.tasks = tasks;
         tracing = new RequestSequencer(tasks::soon);
         running = new RequestSequencer(tasks::soon);
@@ -53,34 +42,38 @@ final class RequestTurns {
     /** The work is given a task, which it runs once it has finished. */
     void takeListing(Consumer<Runnable> work) {
         CompletableFuture<Boolean> left = new CompletableFuture<>();
-        Turn turn = begin(left);
-        waitIn(running, List.of(LISTING), left, next -> work.accept(turn.done()));
+        RequestSlot slot = begin(left);
+        waitIn(running, List.of(LISTING), left, next -> work.accept(slot.done()));
     }
 
     /** Takes a request about one order. It also waits for those that use any of the other names. */
-    void take(String symbol, CompletableFuture<Subject> about, List<?> otherNames, BiConsumer<Subject, Turn> work) {
+    void take(
+            String symbol,
+            CompletableFuture<Subject> about,
+            List<?> otherNames,
+            BiConsumer<Subject, RequestSlot> work) {
         CompletableFuture<Boolean> left = new CompletableFuture<>();
-        Turn turn = begin(left);
-        lineUp(symbol, about, otherNames, left, subject -> work.accept(subject, turn));
+        RequestSlot slot = begin(left);
+        lineUp(symbol, about, otherNames, left, subject -> work.accept(subject, slot));
     }
 
     /** The same for a replacement. */
-    void takeReplacement(OrderKey own, CompletableFuture<Subject> about, BiConsumer<Subject, Turn> work) {
+    void takeReplacement(OrderKey own, CompletableFuture<Subject> about, BiConsumer<Subject, RequestSlot> work) {
         take(
                 own.contract(),
                 about,
                 List.of(new OrderRef.ByKey(own)),
-                (subject, turn) ->
-                        copies.take(List.of(own), nextCopy -> work.accept(subject, turn.andOnceDone(nextCopy))));
+                (subject, slot) ->
+                        copies.take(List.of(own), nextCopy -> work.accept(subject, slot.andOnceDone(nextCopy))));
     }
 
     /** The same for a request that changes nothing, so that it holds up no request about another order. */
     @SuppressWarnings("FutureReturnValueIgnored")
-    void takeQuestion(String symbol, CompletableFuture<Subject> about, BiConsumer<Subject, Turn> work) {
+    void takeQuestion(String symbol, CompletableFuture<Subject> about, BiConsumer<Subject, RequestSlot> work) {
         CompletableFuture<Boolean> left = new CompletableFuture<>();
-        Turn turn = begin(left);
+        RequestSlot slot = begin(left);
         about.thenAccept(subject -> tasks.run(() -> tracing.take(List.of(symbol), next -> {
-            waitIn(running, List.of(subject.root(), subject.named()), left, unused -> work.accept(subject, turn));
+            waitIn(running, List.of(subject.root(), subject.named()), left, unused -> work.accept(subject, slot));
             next.run();
         })));
     }
@@ -95,11 +88,11 @@ final class RequestTurns {
             CompletableFuture<Subject> about,
             List<?> otherNames,
             Function<Subject, CompletableFuture<?>> orderKnown,
-            BiConsumer<Subject, Turn> work) {
+            BiConsumer<Subject, RequestSlot> work) {
         CompletableFuture<Subject> due = new CompletableFuture<>();
         CompletableFuture<Boolean> left = new CompletableFuture<>();
-        Turn turn = begin(left);
-        due.thenAccept(subject -> tasks.run(() -> work.accept(subject, turn)));
+        RequestSlot slot = begin(left);
+        due.thenAccept(subject -> tasks.run(() -> work.accept(subject, slot)));
         lineUp(symbol, about, otherNames, left, due::complete);
         if (!due.isDone()) {
             tasks.later(
@@ -113,9 +106,9 @@ final class RequestTurns {
     }
 
     /** @param left completes once the request needs no place in any line, even if its turn has not come */
-    private Turn begin(CompletableFuture<Boolean> left) {
+    private RequestSlot begin(CompletableFuture<Boolean> left) {
         unfinished++;
-        return new Turn(() -> left.complete(true), () -> {
+        return new RequestSlot(() -> left.complete(true), () -> {
             unfinished--;
             left.complete(true);
         });

@@ -1,0 +1,55 @@
+package io.crossvenue.api.fix;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Two engines of one trader, with coarse clocks that are set back and forth, reconnect at random. Their messages and the
+ * routers' calls are lost and held up. {@code -Dseeds=N} runs more.
+ */
+class RandomEnginesTest {
+    private static final int STEPS = 200;
+
+    static LongStream seeds() {
+        // The first three once broke a promise.
+        return LongStream.concat(
+                LongStream.of(1548, 1984, 4465), LongStream.rangeClosed(1, Long.getLong("seeds", 100)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void everyAnswerStaysTrue(long seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Bench bench = new Bench();
+        LedgerFront cluster = bench.cluster;
+        List<RandomEngine> engines = List.of(
+                new RandomEngine(bench, random.split(), "one", "RAIN"),
+                new RandomEngine(bench, random.split(), "two", random.nextBoolean() ? "RAIN" : "SNOW"));
+        cluster.faults = random.split();
+        for (int step = 0; step < STEPS; step++) {
+            engines.get(random.nextInt(2)).step();
+            cluster.sessionsDown = random.nextInt(100) < (cluster.sessionsDown ? 80 : 1);
+            cluster.amendmentsTooFast = random.nextInt(100) < (cluster.amendmentsTooFast ? 70 : 2);
+            bench.world.runFor(Duration.ofMillis(random.nextInt(3) > 0 ? random.nextInt(3) : random.nextInt(300)));
+        }
+
+        cluster.faults = null;
+        cluster.sessionsDown = false;
+        cluster.amendmentsTooFast = false;
+        bench.pass(5); // A port that has failed a Logon stays shut for a while.
+        engines.forEach(RandomEngine::recover);
+        bench.pass(10);
+
+        for (RandomEngine engine : engines) {
+            assertThat(engine.promises().broken()).as("seed %d", seed).isEmpty();
+            assertThat(engine.unanswered()).as("seed %d, unanswered", seed).isEmpty();
+        }
+        assertThat(bench.count(FixEvent.SESSION_FAILED)).isZero();
+    }
+}

@@ -1,0 +1,193 @@
+package io.crossvenue.api.fix;
+
+import static io.crossvenue.api.fix.Bench.BUY_100;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Status;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an engine is told of a ClOrdID that no order has, and what may follow. No clock decides any of it. */
+class UnknownNameTest extends OneOrderFixture {
+    private static final String LOGON = "98=0|108=30|554=alice-key";
+
+    @ParameterizedTest
+    @CsvSource({"H, 100, 0", "F, 100, 0", "G, 100, 0", "H, 60000, 0", "F, 60000, 0", "H, 1, -5", "F, 1, -5"})
+    void anOrderThatFollowsTheAnswerEntersWhateverTheClockShows(String type, long tickMillis, long stepSec) {
+        alice.tickMillis = tickMillis;
+        for (int n = 0; n < 10; n++) {
+            ask(type, "o" + n);
+            assertThat(alice.heard(39)).containsExactly("39=8");
+            alice.clockOffsetSec += stepSec;
+            alice.send("D", "11=o" + n + "|" + BUY_100);
+
+            assertThat(alice.heard(11, 150)).containsExactly("11=o" + n + " 150=0");
+            bench.world.runFor(Duration.ofMillis(7));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"H", "F", "G"})
+    void anOrderFromBeforeItStaysOutThoughTheClockWasSetBackBetweenThem(String type) {
+        String held = RawTrader.frame(alice.body("D", "11=a|" + BUY_100));
+        RawTrader first = alice;
+        alice = bench.logOn("alice");
+        alice.clockOffsetSec = -5;
+        ask(type, "a");
+        assertThat(alice.heard(39)).containsExactly("39=8");
+
+        first.write(held);
+
+        assertThat(first.heard(35, 58)).singleElement().asString().contains("35=5", "another Logon");
+        assertThat(cluster.all()).isEmpty();
+    }
+
+    @Test
+    void aCancelOfAnEarlierLogonIsStillCarriedOut() {
+        enterAndReplace();
+        bench.logOn("alice").send("D", "11=b|" + BUY_100);
+
+        alice.send("F", "11=x|41=a|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @Test
+    void anOrderThatItsOwnSessionsRaiseOvertookIsEnteredAllTheSame() {
+        cluster.holdNextChange();
+        alice.send("D", "11=slow|" + BUY_100);
+        cluster.loseNextChange();
+        alice.send("D", "11=lost|" + BUY_100);
+        ask("H", "other");
+
+        cluster.release();
+        bench.pass(1);
+
+        assertThat(alice.heard(11, 150)).contains("11=slow 150=0", "11=lost 150=0");
+        assertThat(alice.closed).isFalse();
+    }
+
+    @Test
+    void theNameOfAReplacementThatNoRouterSawDoesNotCallItsOrderDead() {
+        enterAndReplace();
+        alice.body("G", replace("g1", "41=g0", 500));
+
+        assertMustNameItsOrder(bench.logOn("alice"), "g1");
+    }
+
+    @Test
+    void norDoesItOnceThatOrderIsResent() {
+        alice = bench.logOn("alice");
+        alice.send("D", "97=Y|11=a|" + BUY_100);
+
+        assertMustNameItsOrder(alice, "g1");
+    }
+
+    @Test
+    void norDoesTheNameOfAReplacementThatItsOrderHasTrimmed() {
+        enterAndReplace();
+        for (int n = 1; n < 5; n++) {
+            alice.send("G", replace("g" + n, "41=g" + (n - 1), 200 + n));
+        }
+        cluster.trim("a");
+
+        assertMustNameItsOrder(alice, "g0");
+    }
+
+    @Test
+    void anOpenOrderOnAnotherSymbolLeavesANameUnknown() {
+        alice.send("D", "11=snow|" + BUY_100.replace("RAIN", "SNOW"));
+        alice = bench.logOn("alice");
+        alice.take();
+
+        ask("F", "a");
+
+        assertThat(alice.heard(35, 39)).containsExactly("35=9 39=8");
+    }
+
+    @Test
+    void aReplayedCancelSparesTheOrderThatFollowedItsRefusalInTheSameTick() {
+        alice.tickMillis = 60_000;
+        alice.answersTestRequests = false;
+        String sent = alice.time(0);
+        long number = alice.nextOut;
+        ask("F", "a");
+        alice.send("D", "11=a|" + BUY_100);
+        assertThat(alice.heard(39)).containsExactly("39=8", "39=0");
+
+        logOnAgain(LOGON);
+        replay(number, "F", sent, "11=xa|41=a|55=RAIN|54=1");
+
+        assertThat(alice.heard(35, 11)).endsWith("35=9 11=xa");
+        assertThat(cluster.named("a").isFinal()).isFalse();
+    }
+
+    @Test
+    void aReplayDoesNotEnterAnOrderThatWasCalledUnknownAfterACursorSkippedIt() {
+        alice.answersTestRequests = false;
+        String sent = alice.time(0);
+        long number = alice.nextOut;
+        alice.nextOut++;
+        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key");
+        ask("H", "a");
+        assertThat(alice.heard(39)).containsExactly("39=8");
+        alice.hangUp();
+
+        logOnAgain(LOGON);
+        replay(number, "D", sent, "11=a|" + BUY_100);
+
+        assertThat(alice.heard(11, 39)).containsExactly("11=a 39=8");
+        assertThat(cluster.all()).isEmpty();
+    }
+
+    @Test
+    void aReplayThatRejectsAnOrderDoesNotGoOnToEnterItsRepeat() {
+        alice = bench.connect("alice");
+        alice.answersTestRequests = false;
+        alice.send("A", LOGON);
+        String sent = alice.time(0);
+        long number = alice.nextOut;
+        bench.failNext(1, Refusal.Kind.UNAVAILABLE, false);
+        alice.send("D", "11=a|" + BUY_100);
+        alice.nextOut++;
+
+        logOnAgain(LOGON);
+        replay(number, "D", sent, "11=a|" + BUY_100);
+        alice.send("D", "43=Y|122=" + sent + "|11=a|" + BUY_100);
+
+        assertThat(alice.heard(11, 39)).containsExactly("11=a 39=8", "11=a 39=8");
+        assertThat(cluster.all()).isEmpty();
+    }
+
+    private void ask(String type, String name) {
+        alice.send(
+                type,
+                switch (type) {
+                    case "F" -> "11=x" + name + "|41=" + name + "|55=RAIN|54=1";
+                    case "G" -> replace("g" + name, "41=" + name, 50);
+                    default -> "11=" + name + "|55=RAIN|54=1";
+                });
+    }
+
+    private void logOnAgain(String logon) {
+        long next = alice.nextOut;
+        alice = bench.connect("alice");
+        alice.answersTestRequests = false;
+        alice.nextOut = next;
+        alice.send("A", logon);
+        bench.pass(2);
+        alice.take();
+    }
+
+    /** All before this message is filled as a gap. */
+    private void replay(long number, String type, String firstSent, String fields) {
+        alice.nextOut = 1;
+        alice.send("4", "43=Y|123=Y|36=" + number);
+        alice.nextOut = number;
+        alice.send(type, "43=Y|122=" + firstSent + "|" + fields);
+    }
+}

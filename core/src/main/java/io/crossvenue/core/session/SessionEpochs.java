@@ -1,0 +1,73 @@
+package io.crossvenue.core.session;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The highest epoch that a shard has seen of each FIX session, as part of its ledger. */
+public final class SessionEpochs {
+    /** Past this, the trader's session that logged on longest ago is dropped. */
+    static final int PER_TRADER_MAX = 256;
+
+    /** No engine has this SenderCompID. Its epoch is the last one dropped, and binds every session that has none. */
+    private static final String DROPPED = "";
+
+    /** By trader, and then by SenderCompID. */
+    private final Map<String, Map<String, SessionEpoch>> epochs = new TreeMap<>();
+
+    public SessionEpochs(List<SessionEpoch> stored) {
+        stored.forEach(this::put);
+    }
+
+    public List<SessionEpoch> all() {
+        return epochs.values().stream().flatMap(own -> own.values().stream()).toList();
+    }
+
+    /** The epoch for a new Logon. The clock keeps it above those that a restore of this shard has forgotten. */
+    public SessionEpoch next(FixSession.Id session, long nowMicros) {
+        long last = of(session).values().stream()
+                .mapToLong(SessionEpoch::logon)
+                .max()
+                .orElse(0);
+        return new SessionEpoch(session, Math.max(last + 1, nowMicros), 0);
+    }
+
+    /** Returns whether the epoch is new. Throws a {@link Refusal} if a later one has been seen. */
+    public boolean raise(SessionEpoch epoch) {
+        Map<String, SessionEpoch> own = of(epoch.session());
+        SessionEpoch highest = own.getOrDefault(epoch.session().senderCompId(), own.get(DROPPED));
+        if (highest != null && epoch.isBefore(highest)) {
+            throw new Refusal(RefusalCode.SUPERSEDED, "another Logon has taken over this SenderCompID");
+        } else if (highest != null && !highest.isBefore(epoch)) {
+            return false;
+        }
+        put(epoch);
+        dropSurplus(of(epoch.session()));
+        return true;
+    }
+
+    private void dropSurplus(Map<String, SessionEpoch> own) {
+        List<SessionEpoch> kept = own.values().stream()
+                .filter(epoch -> !epoch.session().senderCompId().equals(DROPPED))
+                .sorted(Comparator.comparingLong(SessionEpoch::logon))
+                .toList();
+        if (kept.size() > PER_TRADER_MAX) {
+            SessionEpoch oldest = kept.get(0);
+            own.remove(oldest.session().senderCompId());
+            put(new SessionEpoch(
+                    new FixSession.Id(oldest.session().trader(), DROPPED), oldest.logon(), oldest.raises()));
+        }
+    }
+
+    private Map<String, SessionEpoch> of(FixSession.Id session) {
+        return epochs.getOrDefault(session.trader(), Map.of());
+    }
+
+    private void put(SessionEpoch epoch) {
+        epochs.computeIfAbsent(epoch.session().trader(), trader -> new TreeMap<>())
+                .put(epoch.session().senderCompId(), epoch);
+    }
+}

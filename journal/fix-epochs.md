@@ -1,0 +1,69 @@
+# Final answers over FIX: an epoch for each Logon
+
+## Problem
+
+An engine takes "no such order" as final, so a copy of that order which some paused router still holds must never enter. Release 0.4.0 logged a *tombstone* for each such answer, which kept out
+messages with the same ClOrdID and an earlier or equal SendingTime. It also kept the ClOrdIDs of refused requests on shard 0, so that none was called unknown. That took up to seven lookups and writes across two shards, and it was wrong in three ways.
+
+- With a coarse clock, the order that an engine sent after "unknown" had the tombstone's time, and was rejected as stale.
+- Tombstones needed a quota, and a replay that used it up [held a cancel back for minutes](bugs/long-replay-holds-a-cancel.md).
+- To spare that quota a status request set none for a cancel's name, and [could be answered about the wrong order](bugs/siblings-of-a-cancels-name.md).
+
+## The test came first
+
+`RandomEnginesTest` runs two engines with clocks that tick every 1 to 1,000 ms and are set back and forth. They reconnect by replay, reset or cursor, while their bytes and the routers' calls are lost or held up.
+`Promises` records what each answer promised, and checks it against the ledger. The leader in it is a stand-in around the real ledger, so `SessionEpochTest` checks the real one.
+
+On the old design 97 of 100 seeds failed. The table counts seeds, and a seed can fail in several ways.
+
+| Broken promise | Seeds |
+|---|--:|
+| A new order was called stale | 85 |
+| A cancel's name went to a new order, and answers were about the wrong one | 20 |
+| A live order got OrdStatus 8 | 14 |
+| A cancel ended an order that was sent after it | 6 |
+| A name that was ruled out came to an order | 4 |
+
+## The design
+
+- Shard 0 gives each Logon an **epoch**, above the trader's last one and no lower than the clock. Orders and replacements carry it. Each shard logs the highest for each SenderCompID, and refuses lower ones. Cancels carry none.
+- Before a final "no", the order's leader logs the epoch and looks for the name once more (`Front.ruleOut`). If one of the connection's own calls has gone unanswered, it raises its epoch first, and repeats any call that the raise overtakes.
+- A cancel's ClOrdID is a name like any other, so FIX cannot give it to a new order. HTTP still can, since it would cost each HTTP order a second look in the archive.
+
+The cost is that a refusal binds only one SenderCompID, and that two connections can no longer trade under one.
+
+### A name that no order has
+
+Such a name may be that of a refused or lost replacement, and OrdStatus 8 would then tell the engine that a live order is dead. These options were weighed, and only the last was built.
+
+| Option | Why not, or why |
+|---|---|
+| Say "unknown", as 0.3.0 did | The order trades on while its trader thinks it dead. |
+| Keep refused names, on shard 0 or on their order | Many refusals come just when nothing can be saved, and no router ever hears the name of a lost request. |
+| Never send OrdStatus 8 while the trader has an open order on the Symbol | It is sound, but a plain typo would get an answer that few engines act on. |
+| **The same, except for orders that this connection sent first** | It has seen every request of its engine's about those, and remembers which it refused. |
+
+The other answer is BusinessMessageReject with reason 1, Unknown ID, and it is just as final. So after a reconnection, an engine with open orders on a Symbol gets reason 1 where it used to get OrdStatus 8.
+
+### Long replays
+
+With no quota, refusals no longer wait. But a session stopped reading at 1,000 unanswered requests, so a cancel still waited behind replacements that were over their rate. It now reads on, holds up to 10,000, and refuses the rest.
+
+## What the test found in the new design
+
+Tombstones had done two more jobs than we knew. Epochs stop calls, and a replay brings old messages back as new calls.
+
+| Found | Fix |
+|---|---|
+| A replay rejected one copy of an order and then entered the next. | `ReplayRefusals` binds the rest of that replay. |
+| A crash between the two copies lost that (seed 4465). We had seen the window, and wrongly judged it too narrow to matter. | The checkpoint stays before the first until the whole replay is answered. |
+| A cancel got reason 1 for the name of an unanswered replacement, which a replay then applied (seeds 1548 and 1984). | A name that was only traced through another request gets reason 0, which promises nothing. |
+
+Two more came from reading, and are in `UnknownNameTest`. A Logon with a cursor skips its gap, so those numbers now count as refused. A cancel that was told "unknown" is saved by its number, since its SendingTime may equal that of the order which followed.
+
+## What stays
+
+- A cancel passes every epoch. If its engine gives up on it, is told "unknown" on a new connection, and then uses that ClOrdID for an order, the old copy can still end that order. The test leaves this case out.
+- A connection can be told OrdStatus 8 for a name that only another SenderCompID used, about an order that the first one sent.
+- If most clocks were far ahead at a Logon and shard 0 alone is then restored, other shards refuse that SenderCompID until the clocks have caught up. Another SenderCompID works.
+- `TombstoneReplay` keeps what old logs need: a lapsed tombstone moved the log's clock, and replicas compare that.
