@@ -30,6 +30,11 @@ public final class Printer {
         return this;
     }
 
+    /** Says how to go on, if the page is not the last. */
+    public Printer nextPage(JsonNode page) {
+        return page.hasNonNull("nextCursor") ? line(page, "There are more: add --cursor {nextCursor}") : this;
+    }
+
     public Printer gap() {
         out.println();
         return this;

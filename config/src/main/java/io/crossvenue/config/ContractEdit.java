@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a row of a sheet, a command or a request says of one contract. Whatever it does not mention stays as it is.
  *
+ * @param closesAtMicros 0 for no closing time
  * @param symbols by venue
  * @param outcomes by venue; a new listing without one is for YES
  * @param removed venues where it is no longer listed
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
 public record ContractEdit(
         String name,
         @Nullable String title,
+        @Nullable String event,
+        @Nullable Long closesAtMicros,
         Map<String, String> symbols,
         Map<String, Outcome> outcomes,
         Set<String> removed,
@@ -57,6 +60,8 @@ public record ContractEdit(
             listings.computeIfPresent(venue, (same, listing) -> new Listing(venue, listing.symbol(), outcome));
         });
         return before.with(Objects.requireNonNullElse(title, before.title()), List.copyOf(listings.values()))
+                .inEvent(Objects.requireNonNullElse(event, before.event()))
+                .closingAt(Objects.requireNonNullElse(closesAtMicros, before.closesAtMicros()))
                 .checked();
     }
 }

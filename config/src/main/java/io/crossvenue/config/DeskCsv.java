@@ -50,9 +50,10 @@ public final class DeskCsv {
         return contracts(csv, venues, Desk.EMPTY);
     }
 
-    /** The columns are name, title, one named for each venue with the symbol there, and opposite, which lists venues. */
+    /** The columns are name, title, event, closesAt, one named for each venue with the symbol there, and opposite, which lists venues. */
     public static List<Contract> contracts(byte[] csv, Collection<String> venues, Desk desk) {
-        List<String> columns = Stream.concat(Stream.of("name", "title", "opposite"), venues.stream())
+        List<String> columns = Stream.concat(
+                        Stream.of("name", "title", "event", "closesAt", "opposite"), venues.stream())
                 .toList();
         KnownNames known = new KnownNames(() -> desk.contracts().stream().map(Contract::name));
         return new Sheet(csv, columns).map(row -> {
@@ -111,6 +112,10 @@ public final class DeskCsv {
         return new ContractEdit(
                         name(row),
                         row.has("title") ? text(row, "title") : null,
+                        row.has("event") && !venues.contains("event")
+                                ? Objects.requireNonNullElse(identifier(row, "event"), "")
+                                : null,
+                        row.has("closesAt") ? closingTime(text(row, "closesAt")) : null,
                         symbols,
                         row.has("opposite")
                                 ? outcomes(row, mentioned.isEmpty() ? venues : mentioned, venues)
@@ -118,6 +123,10 @@ public final class DeskCsv {
                         whole ? Set.of() : removed,
                         whole)
                 .applyTo(old, venues);
+    }
+
+    private static Long closingTime(String cell) {
+        return cell.isEmpty() ? 0 : Times.micros("closesAt", cell, "'" + cell + "'");
     }
 
     /** A sheet about some venues says nothing of the side on the others, unless it names them as opposite. */

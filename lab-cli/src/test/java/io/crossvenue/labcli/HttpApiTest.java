@@ -189,6 +189,17 @@ class HttpApiTest {
                 "{'listings':[{'venue':'birch','symbol':'DRY/5'}],'removeVenues':['alder']}",
                 "DRY");
         api.call(200, operator, "uploadContracts", "name,title\nSNOW,Snow in May\n");
+        api.call(200, operator, "patchContract", "{'event':'MAY','closesAt':'2999-01-01T00:00:00Z'}", "SNOW");
+        api.call(200, operator, "confirmListing", "", "SNOW", "alder");
+        api.call(
+                200,
+                operator,
+                "bookAdjustment",
+                "{'id':'a1','trader':'T0','contract':'SNOW','venue':'alder','size':-5,'price':'0.40','fee':'0.10','note':'a drill'}");
+        api.call(200, operator, "listAdjustments", "", "contract=SNOW");
+        api.call(409, operator, "retireContract", "", "SNOW");
+        api.call(200, operator, "resolveContract", "{'payout':'1'}", "SNOW");
+        api.call(200, operator, "retireContract", "", "SNOW");
         api.call(200, operator, "uploadTraders", "name,role\ncarol,trader\n");
         api.call(200, operator, "putTrader", "{'role':'operator'}", "carol");
         api.call(

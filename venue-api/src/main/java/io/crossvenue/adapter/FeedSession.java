@@ -41,8 +41,11 @@ public interface FeedSession {
         /** A symbol's terms, if the venue states any: with its snapshot, and whenever they change. */
         void terms(int key, ListingTerms terms);
 
-        /** What a closed symbol's YES pays, from 0 to 10,000. Say it again after each reset, and if it is corrected. */
-        default void resolved(int key, int payout) {}
+        /**
+         * What the symbol's own YES pays, from 0 to 10,000. Say it when the venue gives or corrects the result, and again after
+         * each snapshot of the symbol, since no router may have been listening. The contract's orders end on every venue.
+         */
+        void resolved(int key, int payout);
 
         /** The venue has stopped taking orders, or started again. A new session begins as not halted. */
         void halted(boolean halted);

@@ -107,6 +107,9 @@ final class SessionEvents implements OrderSession.Listener, FeedSession.Listener
     public void terms(int key, ListingTerms terms) {}
 
     @Override
+    public void resolved(int key, int payout) {}
+
+    @Override
     public void halted(boolean halted) {}
 
     @Override

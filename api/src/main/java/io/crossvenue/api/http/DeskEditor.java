@@ -37,6 +37,13 @@ final class DeskEditor {
         return found;
     }
 
+    static Contract contract(Desk desk, String name) {
+        if (desk.ends().retired(name) != null) {
+            throw new Problem(RefusalCode.NOT_FOUND, desk.whyNoContract(name));
+        }
+        return known("contract", name, desk::contract);
+    }
+
     Desk desk() {
         return front.desk();
     }
@@ -65,7 +72,7 @@ final class DeskEditor {
      * @param basis the desk that it was worked out from
      */
     CompletableFuture<Desk> amend(HttpCall call, Desk basis, DeskChange change) {
-        return change(call, new DeskChange.Together(List.of(new DeskChange.IfStillAt(basis.version()), change)))
+        return change(call, DeskChange.IfNotEditedSince.guarding(basis.version(), change))
                 .exceptionally(failure -> {
                     throw failure.getCause() instanceof Refusal refusal && refusal.kind() == Refusal.Kind.CONFLICT
                             ? new Problem(RefusalCode.UNAVAILABLE, refusal.detail() + "; repeat this one")

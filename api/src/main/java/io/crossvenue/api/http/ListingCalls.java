@@ -5,16 +5,17 @@ import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.config.ContractEdit;
 import io.crossvenue.config.DeskCsv;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.venue.Guarantees;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import java.util.function.UnaryOperator;
 
@@ -34,13 +35,13 @@ final class ListingCalls {
 
     /** If the body has listings, they are all that the contract has. */
     CompletableFuture<HttpAnswer> putContract(HttpCall call) {
-        JsonFields body = call.body("title", "listings");
+        JsonFields body = call.body("title", "event", "closesAt", "listings");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, body.has("listings")));
     }
 
     /** Listings on venues that the body does not name stay. */
     CompletableFuture<HttpAnswer> patchContract(HttpCall call) {
-        JsonFields body = call.body("title", "listings", "removeVenues");
+        JsonFields body = call.body("title", "event", "closesAt", "listings", "removeVenues");
         return edit(call, DeskJson.contractEdit(call.path("contract"), body, false));
     }
 
@@ -67,12 +68,24 @@ final class ListingCalls {
         return changeTerms(call, old -> ListingTerms.NONE);
     }
 
+    CompletableFuture<HttpAnswer> confirmListing(HttpCall call) {
+        return changeListing(call, Contract::confirming);
+    }
+
     private CompletableFuture<HttpAnswer> changeTerms(HttpCall call, UnaryOperator<ListingTerms> change) {
+        return changeListing(
+                call, (old, listing) -> old.withTerms(listing.venue(), change.apply(old.termsOn(listing.venue()))));
+    }
+
+    private CompletableFuture<HttpAnswer> changeListing(HttpCall call, BiFunction<Contract, Listing, Contract> change) {
         Desk basis = editor.desk();
         String venue = named(call, basis).name();
-        Contract old = DeskEditor.known("contract", call.path("contract"), basis::contract);
-        Refusal.require(old.on(venue) != null, old.name() + " has no symbol on " + venue);
-        Contract changed = old.withTerms(venue, change.apply(old.termsOn(venue)));
+        Contract old = DeskEditor.contract(basis, call.path("contract"));
+        Listing listing = old.on(venue);
+        if (listing == null) {
+            throw Words.invalid(old.name() + " has no symbol on " + venue);
+        }
+        Contract changed = change.apply(old, listing);
         return editor.amend(call, basis, new DeskChange.PutContracts(List.of(changed)))
                 .thenApply(desk -> HttpAnswer.ok(changed, DeskJson.contract(desk, clockMicros.getAsLong())));
     }

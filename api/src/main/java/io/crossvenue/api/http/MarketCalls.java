@@ -3,7 +3,6 @@ package io.crossvenue.api.http;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
-import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.MarketJson;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.core.desk.Contract;
@@ -12,15 +11,12 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** What there is to trade, where, and at what price. */
 final class MarketCalls {
     private static final int MATCHES = 50;
-    private static final int WORDS_MAX = 16;
 
     private final Front front;
 
@@ -63,36 +59,20 @@ final class MarketCalls {
     }
 
     CompletableFuture<HttpAnswer> search(HttpCall call) {
-        Query query = call.query("q", "limit");
-        String wanted = query.text("q").strip().toLowerCase(Locale.ROOT);
-        int limit = query.limit(MATCHES);
+        Query query = call.query("q", "state", "event", "cursor", "limit");
+        ContractSearch search = ContractSearch.of(query);
         Desk desk = front.desk();
-        JsonOut.Shape<Contract> shape = DeskJson.contract(desk, front.clockMicros());
-        return call.offLoop(() -> HttpAnswer.ok(
-                matching(desk, wanted),
-                (out, found) -> out.number("total", found.size())
-                        .list("contracts", found.subList(0, Math.min(limit, found.size())), shape)));
-    }
-
-    private static List<Contract> matching(Desk desk, String wanted) {
-        List<String> words = List.of(wanted.split("\\s+", WORDS_MAX));
-        List<Contract> first = new ArrayList<>();
-        List<Contract> rest = new ArrayList<>();
-        for (Contract contract : desk.contracts()) {
-            String text = (contract.name() + " " + contract.title()).toLowerCase(Locale.ROOT);
-            if (contract.name().equalsIgnoreCase(wanted)) {
-                first.add(0, contract);
-            } else if (text.startsWith(wanted)) {
-                first.add(contract);
-            } else if (words.stream().allMatch(text::contains)) {
-                rest.add(contract);
-            }
-        }
-        first.addAll(rest);
-        return first;
+        long nowMicros = front.clockMicros();
+        return call.offLoop(() -> {
+            List<Contract> found = search.in(desk, nowMicros);
+            return HttpAnswer.ok(
+                    NamedPage.of(found.stream(), search::key, query.text("cursor"), query.limit(MATCHES)),
+                    (out, page) -> page.write(
+                            out.number("total", found.size()), "contracts", DeskJson.contract(desk, nowMicros)));
+        });
     }
 
     private Contract named(HttpCall call) {
-        return DeskEditor.known("contract", call.path("contract"), front.desk()::contract);
+        return DeskEditor.contract(front.desk(), call.path("contract"));
     }
 }

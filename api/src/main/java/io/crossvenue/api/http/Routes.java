@@ -182,7 +182,18 @@ final class Routes {
         operator(PATCH, "/contracts/:contract/listings/:venue", "setListingTerms", listings::setListingTerms);
         operator(
                 DELETE, "/contracts/:contract/listings/:venue", "clearListingTerms", bare(listings::clearListingTerms));
+        operator(
+                POST,
+                "/contracts/:contract/listings/:venue/confirmation",
+                "confirmListing",
+                bare(listings::confirmListing));
+        ContractEndCalls ends = new ContractEndCalls(editor, apiThread.front());
+        operator(POST, "/contracts/:contract/resolution", "resolveContract", ends::resolve);
+        operator(DELETE, "/contracts/:contract", "retireContract", bare(ends::retire));
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
+        AdjustmentCalls adjustments = new AdjustmentCalls(editor);
+        operator(POST, "/adjustments", "bookAdjustment", adjustments::book);
+        operator(GET, "/adjustments", "listAdjustments", adjustments::list);
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);
         operator(PUT, "/traders/:trader", "putTrader", traders::put);

@@ -4,6 +4,8 @@ import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
@@ -30,6 +32,14 @@ public final class ChangeSummary {
             return some("venues", put.venues(), ChangeSummary::venue);
         } else if (change instanceof DeskChange.PutContracts put) {
             return some("contracts", put.contracts(), ChangeSummary::contract);
+        } else if (change instanceof DeskChange.Resolve resolve) {
+            return some(resolve.what(), resolve.rows(), ChangeSummary::payout);
+        } else if (change instanceof DeskChange.Retire retire) {
+            return some(retire.what(), retire.rows(), Retired::contract);
+        } else if (change instanceof DeskChange.FreeNames free) {
+            return some(free.what(), free.rows(), Function.identity());
+        } else if (change instanceof DeskChange.Adjust adjust) {
+            return some(adjust.what(), adjust.rows(), adjustment -> plain(adjustment, AdjustmentJson::terms));
         } else if (change instanceof DeskChange.PutTraders put) {
             return some("traders", put.traders(), trader -> trader.name() + (trader.operator() ? " (operator)" : ""));
         } else if (change instanceof DeskChange.AddKey add) {
@@ -65,8 +75,7 @@ public final class ChangeSummary {
         }
         return ((DeskChange.Together) change)
                 .changes().stream()
-                        .filter(part -> !(part instanceof DeskChange.IfStillAt
-                                || part instanceof DeskChange.IfNotSwitchedSince))
+                        .filter(part -> !DeskChanges.isGuard(part))
                         .map(ChangeSummary::of)
                         .filter(summary -> !summary.isEmpty())
                         .collect(Collectors.joining("; "));
@@ -90,9 +99,19 @@ public final class ChangeSummary {
 
     private static String contract(Contract contract) {
         return symbols(contract)
+                + (contract.event().isEmpty() ? "" : " in " + contract.event())
+                + (contract.closesAtMicros() == 0 ? "" : " until " + Words.time(contract.closesAtMicros()))
+                + contract.confirmed().stream()
+                        .map(listing -> " confirmed on " + listing.venue())
+                        .collect(Collectors.joining())
                 + contract.terms().entrySet().stream()
                         .map(set -> " on " + set.getKey() + " " + plain(set.getValue(), DeskJson::listingTerms))
                         .collect(Collectors.joining());
+    }
+
+    private static String payout(Payout payout) {
+        return payout.contract() + " pays " + Dollars.priceText(payout.price())
+                + (payout.venue().equals(Payout.ALL_VENUES) ? "" : " on " + payout.venue());
     }
 
     private static String symbols(Contract contract) {

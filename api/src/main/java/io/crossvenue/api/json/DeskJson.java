@@ -5,10 +5,13 @@ import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.AnnouncedFee;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
@@ -16,6 +19,7 @@ import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -76,6 +80,8 @@ public final class DeskJson {
         return new ContractEdit(
                 name,
                 body.has("title") ? body.text("title") : null,
+                body.has("event") ? body.text("event") : null,
+                body.has("closesAt") ? Long.valueOf(body.text("closesAt").isEmpty() ? 0 : body.time("closesAt")) : null,
                 symbols,
                 outcomes,
                 body.has("removeVenues") ? new LinkedHashSet<>(body.texts("removeVenues")) : Set.of(),
@@ -119,12 +125,21 @@ public final class DeskJson {
     public static void contract(JsonOut out, Contract contract, Desk desk, long wallMicros) {
         out.text("name", contract.name())
                 .text("title", contract.title())
+                .word("state", ContractState.of(desk, contract, wallMicros))
+                .textIfAny("event", contract.event())
+                .time("closesAt", contract.closesAtMicros())
                 .list(
                         "listings",
                         contract.listings(),
                         (one, listing) -> one.text("venue", listing.venue())
                                 .text("symbol", listing.symbol())
                                 .word("outcome", listing.outcome()));
+        if (!contract.confirmed().isEmpty()) {
+            out.texts(
+                    "confirmed",
+                    contract.confirmed().stream().map(Listing::venue).toList());
+        }
+        results(out, contract, desk);
         if (!contract.terms().isEmpty()) {
             out.list("terms", contract.terms().entrySet(), (one, set) -> {
                 listingTerms(one.text("venue", set.getKey()), set.getValue());
@@ -134,6 +149,29 @@ public final class DeskJson {
                 }
             });
         }
+    }
+
+    /** A venue that no longer lists the contract is left out, unless its result was given by name. */
+    private static void results(JsonOut out, Contract contract, Desk desk) {
+        Resolution resolution = desk.ends().resolution(contract.name());
+        if (resolution.isEmpty()) {
+            return;
+        }
+        Map<String, Payout> byVenue = new LinkedHashMap<>();
+        for (VenueTerms venue : desk.venues()) {
+            Payout payout = resolution.on(venue.name());
+            if (payout != null
+                    && (contract.on(venue.name()) != null || payout.venue().equals(venue.name()))) {
+                byVenue.put(venue.name(), payout);
+            }
+        }
+        out.list(
+                "results",
+                byVenue.entrySet(),
+                (one, result) -> one.text("venue", result.getKey())
+                        .price("payout", result.getValue().price())
+                        .text("by", result.getValue().reported() ? "venue" : "operator")
+                        .time("at", result.getValue().atMicros()));
     }
 
     static void listingTerms(JsonOut out, ListingTerms terms) {

@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.front.Front;
 import java.util.Locale;
@@ -34,12 +35,8 @@ public final class HealthJson {
                 .number("deskRevision", shard.desk().revision())
                 .texts("uncheckedVenues", shard.uncheckedVenues())
                 .list("venues", shard.venues(), HealthJson::venue)
-                .list(
-                        "unknownSymbols",
-                        shard.unknownSymbols(),
-                        (one, listing) -> one.text("contract", listing.contract())
-                                .text("venue", listing.venue())
-                                .text("symbol", listing.symbol()))
+                .list("unknownSymbols", shard.unknownSymbols(), HealthJson::listing)
+                .list("crossedListings", shard.crossedListings(), HealthJson::listing)
                 .list("oldestUnknown", shard.oldestUnknown(), HealthJson::unknown)
                 .list(
                         "alerts",
@@ -79,5 +76,9 @@ public final class HealthJson {
                 .size("size", child.size())
                 .number("ageMs", child.ageMillis())
                 .number("queries", child.queries());
+    }
+
+    private static void listing(JsonOut out, ListingState listing) {
+        out.text("contract", listing.contract()).text("venue", listing.venue()).text("symbol", listing.symbol());
     }
 }

@@ -1,9 +1,8 @@
 package io.crossvenue.api.json;
 
+import io.crossvenue.config.Times;
 import io.crossvenue.core.Refusal;
-import java.time.DateTimeException;
 import java.time.Instant;
-import java.time.OffsetDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoUnit;
@@ -49,15 +48,7 @@ public final class Words {
 
     /** Reads RFC 3339, to microseconds since the epoch. The result is above 0, which stands for no time. */
     public static long micros(String field, String time) {
-        OffsetDateTime parsed;
-        try {
-            parsed = OffsetDateTime.parse(time);
-        } catch (DateTimeException e) {
-            throw invalid(field + " must be an RFC 3339 time, such as 2030-01-31T16:00:00Z, not " + quoted(time));
-        }
-        Refusal.require(parsed.toEpochSecond() > 0, field + " is too far in the past");
-        Refusal.require(parsed.getYear() < 9999, field + " is too far in the future");
-        return parsed.toEpochSecond() * 1_000_000 + parsed.getNano() / 1_000;
+        return Times.micros(field, time, quoted(time));
     }
 
     /** A client's text, cut short for a message. */

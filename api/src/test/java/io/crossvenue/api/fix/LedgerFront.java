@@ -597,6 +597,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkRetirement(String contract) {
+        return checkListings(List.of());
+    }
+
+    @Override
     public CompletableFuture<?> checkListings(List<Contract> contracts) {
         return CompletableFuture.failedFuture(new UnsupportedOperationException());
     }

@@ -162,6 +162,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkRetirement(String contract) {
+        return checkListings(List.of());
+    }
+
+    @Override
     public CompletableFuture<?> checkListings(List<Contract> contracts) {
         return listingsInUse ? refuse(Refusal.Kind.CONFLICT) : CompletableFuture.completedFuture(contracts);
     }

@@ -46,6 +46,10 @@ final class ClusterCommands {
                                     "Symbols that their venues do not know",
                                     ofEachShard(health, "unknownSymbols"),
                                     "contract venue symbol")
+                            .section(
+                                    "Crossed listings, which are not used",
+                                    ofEachShard(health, "crossedListings"),
+                                    "contract venue symbol")
                             .section("Alerts", ofEachShard(health, "alerts"), "shard at by what=text")
                             .section("Kill switches that are on", ofEachShard(health, "kills"), "shard scope name"));
         }

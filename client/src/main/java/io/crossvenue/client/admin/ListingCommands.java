@@ -124,6 +124,17 @@ final class ListingCommands {
         @Nullable
         String title;
 
+        @Option(names = "--event", description = "The group of contracts that it is in; '' for none.")
+        @Nullable
+        String event;
+
+        @Option(
+                names = "--closes-at",
+                paramLabel = "TIME",
+                description = "When its orders end, in RFC 3339; '' for never.")
+        @Nullable
+        String closesAt;
+
         @Option(
                 names = "--on",
                 paramLabel = "VENUE=SYMBOL",
@@ -144,7 +155,8 @@ final class ListingCommands {
 
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            ObjectNode described = body().put("title", title);
+            ObjectNode described =
+                    body().put("title", title).put("event", event).put("closesAt", closesAt);
             ArrayNode listings = described.putArray("listings");
             same.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "yes")));
             opposite.forEach((venue, symbol) -> listings.add(listing(venue, symbol, "no")));
@@ -155,7 +167,7 @@ final class ListingCommands {
                 described.putPOJO("removeVenues", removed);
             }
             show(api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described), (out, saved) -> {
-                out.table(List.of(saved), "name title listings");
+                out.table(List.of(saved), "name title state event closesAt listings");
                 saved.path("warnings").forEach(warning -> err().println("crossvenue: warning: " + warning.asText()));
             });
         }

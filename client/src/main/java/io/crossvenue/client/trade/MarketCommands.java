@@ -78,13 +78,26 @@ public final class MarketCommands {
         @Option(names = "--limit", description = "How many to show, up to 1000. Default: ${DEFAULT-VALUE}.")
         int limit = 50;
 
+        @Option(names = "--state", paramLabel = "open|closed|resolved", description = "Only those in this state.")
+        String state = "";
+
+        @Option(names = "--event", description = "Only those of this event.")
+        String event = "";
+
+        @Option(names = "--cursor", description = "Go on from an earlier page.")
+        String cursor = "";
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             show(
-                    api.get("/v1/contracts?limit=" + limit + "&q=" + ApiClient.escape(String.join(" ", words))),
-                    (out, found) -> out.table(found.path("contracts"), "name title listings")
+                    api.get("/v1/contracts?limit=" + limit + "&q=" + ApiClient.escape(String.join(" ", words))
+                            + "&state=" + ApiClient.escape(state) + "&event=" + ApiClient.escape(event) + "&cursor="
+                            + ApiClient.escape(cursor)),
+                    (out, found) -> out.table(
+                                    found.path("contracts"), "name title state event closesAt listings results")
                             .gap()
-                            .line(found, "{total} match."));
+                            .line(found, "{total} match.")
+                            .nextPage(found));
         }
     }
 }

@@ -17,11 +17,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Venues, contracts, traders, limits and kill switches, as the sum of their revisions. Immutable. */
+/** Venues, contracts and their results, traders, limits, adjustments and kill switches, as the sum of their revisions. Immutable. */
 public final class Desk {
     public static final Desk EMPTY = new Desk();
 
-    /** Of contracts, and of traders. Input is checked against it, and stored data never. */
+    /** Of contracts, of traders, and of adjustments. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
     /** Stands among the revoked keys for those that an earlier release forgot, and so is copied and merged with them. */
@@ -29,7 +29,9 @@ public final class Desk {
 
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
-    private Map<String, Contract> contracts = Map.of();
+    private ContractTable contracts = ContractTable.EMPTY;
+    private ContractEnds ends = ContractEnds.NONE;
+    private Adjustments adjustments = Adjustments.NONE;
     private Map<String, Trader> traders = Map.of();
     private Map<String, String> tradersByKeyHash = Map.of();
     private Set<String> revokedKeys = Set.of();
@@ -128,6 +130,9 @@ public final class Desk {
                                 new DeskChange.PutHistory(history.lines()),
                                 new DeskChange.PutVenues(List.copyOf(venues())),
                                 new DeskChange.PutContracts(List.copyOf(contracts())),
+                                new DeskChange.Resolve(ends.payouts()),
+                                new DeskChange.Retire(List.copyOf(ends.retired())),
+                                new DeskChange.Adjust(List.copyOf(adjustments.all())),
                                 new DeskChange.PutTraders(List.copyOf(traders())),
                                 new DeskChange.PutRevokedKeys(List.copyOf(revokedKeys)),
                                 new DeskChange.SetLimits("", limits)),
@@ -158,6 +163,13 @@ public final class Desk {
     public void checkGuards(DeskChange change) {
         DeskChanges.each(change, DeskChange.IfStillAt.class)
                 .forEach(guard -> requireStillAt(guard.revision(), guard.hash()));
+        DeskChanges.each(change, DeskChange.IfNotEditedSince.class).forEach(guard -> {
+            List<Revision> since = history.since(guard.version());
+            if (since == null
+                    || !since.stream().allMatch(revision -> revision.by().equals(Revision.UPKEEP))) {
+                throw cameSecond();
+            }
+        });
         DeskChanges.each(change, DeskChange.IfNotSwitchedSince.class).forEach(guard -> {
             List<Revision> since = history.since(guard.version());
             if (since == null
@@ -178,8 +190,12 @@ public final class Desk {
 
     private void requireStillAt(int revision, long hash) {
         if (revision != revision() || (hash != 0 && hash != version().hash())) {
-            throw new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
+            throw cameSecond();
         }
+    }
+
+    private static Refusal cameSecond() {
+        return new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
     }
 
     private Desk unchecked(Revision revision) {
@@ -194,6 +210,8 @@ public final class Desk {
         next.history = history;
         next.venues = venues;
         next.contracts = contracts;
+        next.ends = ends;
+        next.adjustments = adjustments;
         next.traders = traders;
         next.tradersByKeyHash = tradersByKeyHash;
         next.revokedKeys = revokedKeys;
@@ -212,7 +230,7 @@ public final class Desk {
             if (!(part instanceof DeskChange.Abridged rows)) {
                 next.applyIfPossible(part, revision.atMicros());
             } else if (rows.what().equals(DeskChange.Abridged.CONTRACTS)) {
-                next.contracts = Map.of();
+                next.contracts = ContractTable.EMPTY;
             } else if (rows.what().equals(DeskChange.Abridged.TRADERS)) {
                 next.traders = Map.of();
             }
@@ -255,18 +273,44 @@ public final class Desk {
         return venues.get(name);
     }
 
+    /** In the order of their names. */
     public Collection<Contract> contracts() {
-        return contracts.values();
+        return contracts.byName.values();
     }
 
-    /** A quick test: true if this desk came from the other by revisions that saved no contract. False proves nothing. */
-    @SuppressWarnings("ReferenceEquality")
-    public boolean sharesContractsWith(Desk other) {
-        return contracts == other.contracts;
+    /** The names of the contracts that were added, changed or retired since the other desk. It is quick if they are few. */
+    public List<String> contractsChangedSince(Desk other) {
+        return contracts.byName.differences(other.contracts.byName);
     }
 
     public @Nullable Contract contract(String name) {
-        return contracts.get(name);
+        return contracts.byName.get(name);
+    }
+
+    /** For a refusal, when the desk has no contract of this name. */
+    public String whyNoContract(String name) {
+        return ends.retired(name) == null ? "unknown contract '" + name + "'" : "contract " + name + " has retired";
+    }
+
+    public ContractEnds ends() {
+        return ends;
+    }
+
+    public Adjustments adjustments() {
+        return adjustments;
+    }
+
+    /** Hears each row of the large tables that differs from the other desk's, as it is there and then as it is here. */
+    public void compareRows(Desk other, BiConsumer<@Nullable Object, @Nullable Object> changed) {
+        compare(other.contracts.byName, contracts.byName, changed);
+        compare(other.ends.resolutions, ends.resolutions, changed);
+        compare(other.ends.retired, ends.retired, changed);
+        compare(other.adjustments.byId, adjustments.byId, changed);
+    }
+
+    private static <V> void compare(
+            SortedRows<V> old, SortedRows<V> now, BiConsumer<@Nullable Object, @Nullable Object> changed) {
+        now.differences(old).forEach(name -> changed.accept(old.get(name), now.get(name)));
     }
 
     public Collection<Trader> traders() {
@@ -329,7 +373,18 @@ public final class Desk {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
-            contracts = with(contracts, put.contracts(), Contract::name);
+            contracts = contracts.with(put.contracts());
+        } else if (change instanceof DeskChange.Resolve resolve) {
+            ends = ends.resolving(resolve.rows(), atMicros);
+        } else if (change instanceof DeskChange.Retire retire) {
+            retire(retire.rows(), atMicros);
+        } else if (change instanceof DeskChange.FreeNames free) {
+            adjustments = adjustments.without(free.rows().stream()
+                    .filter(name -> ends.retired(name) != null)
+                    .toList());
+            ends = ends.forgetting(free.rows());
+        } else if (change instanceof DeskChange.Adjust adjust) {
+            adjustments = adjustments.with(adjust.rows(), atMicros);
         } else if (change instanceof DeskChange.PutTraders put) {
             putTraders(put.traders().stream().map(this::keepingKeys).toList());
         } else if (change instanceof DeskChange.AddKey add) {
@@ -358,37 +413,22 @@ public final class Desk {
     }
 
     private void changeVenue(String name, UnaryOperator<VenueTerms> change) {
-        venues = with(venues, List.of(change.apply(known("venue", venues, name))), VenueTerms::name);
+        venues = with(venues, List.of(change.apply(known("venue", this::venue, name))), VenueTerms::name);
     }
 
-    /** Two contracts on one symbol would each count the other's size as free, and could trade with each other. */
+    private void retire(List<Retired> names, long atMicros) {
+        contracts = contracts.without(names.stream().map(Retired::contract).toList());
+        ends = ends.retiring(names, atMicros);
+        kills = kills.stream()
+                .filter(kill -> kill.scope() != Kill.Scope.CONTRACT || contract(kill.name()) != null)
+                .toList();
+    }
+
     private void checkListings(List<Contract> changed) {
-        // Only the changed symbols are indexed, since this runs on a shard's thread.
-        Map<String, Map<String, String>> owners = new HashMap<>();
         for (Contract contract : changed) {
-            contract.listings().forEach(listing -> known("venue", venues, listing.venue()));
-            eachSymbol(
-                    contract,
-                    (venue, symbol) -> owners.computeIfAbsent(symbol, unused -> new HashMap<>())
-                            .putIfAbsent(venue, contract.name()));
+            contract.listings().forEach(listing -> known("venue", this::venue, listing.venue()));
+            venues.keySet().forEach(venue -> contracts.requireOwnSymbol(contract, venue));
         }
-        for (Contract contract : contracts.values()) {
-            eachSymbol(contract, (venue, symbol) -> {
-                String other = owners.getOrDefault(symbol, Map.of()).get(venue);
-                if (other != null && !other.equals(contract.name())) {
-                    throw new Refusal(
-                            Refusal.Kind.INVALID,
-                            other + " and " + contract.name() + " have the same symbol on " + venue);
-                }
-            });
-        }
-    }
-
-    private void eachSymbol(Contract contract, BiConsumer<String, String> venueAndSymbol) {
-        if (contract.listings().isEmpty()) {
-            venues.keySet().forEach(venue -> venueAndSymbol.accept(venue, contract.name()));
-        }
-        contract.listings().forEach(listing -> venueAndSymbol.accept(listing.venue(), listing.symbol()));
     }
 
     private Trader keepingKeys(Trader trader) {
@@ -397,7 +437,7 @@ public final class Desk {
     }
 
     private void setKeys(String name, UnaryOperator<Stream<String>> change) {
-        Trader old = known("trader", traders, name);
+        Trader old = known("trader", this::trader, name);
         putTraders(
                 List.of(old.withKeyHashes(change.apply(old.keyHashes().stream()).toList())));
     }
@@ -406,7 +446,7 @@ public final class Desk {
         if (name.isEmpty()) {
             limits = changed;
         } else {
-            Trader old = known("trader", traders, name);
+            Trader old = known("trader", this::trader, name);
             putTraders(List.of(old.with(changed)));
         }
     }
@@ -445,9 +485,9 @@ public final class Desk {
     private void setKill(Kill kill, boolean on) {
         switch (kill.scope()) {
             case DESK -> Refusal.require(kill.name().isEmpty(), "the desk's kill switch takes no name");
-            case TRADER -> known("trader", traders, kill.name());
-            case CONTRACT -> known("contract", contracts, kill.name());
-            case VENUE -> known("venue", venues, kill.name());
+            case TRADER -> known("trader", this::trader, kill.name());
+            case CONTRACT -> known("contract", this::contract, kill.name());
+            case VENUE -> known("venue", this::venue, kill.name());
         }
         kills = Stream.concat(
                         kills.stream().filter(other -> !other.equals(kill)), on ? Stream.of(kill) : Stream.empty())
@@ -459,8 +499,8 @@ public final class Desk {
                 .anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
     }
 
-    private static <T> T known(String what, Map<String, T> all, String name) {
-        T found = all.get(name);
+    static <T> T known(String what, Function<String, @Nullable T> lookUp, String name) {
+        T found = lookUp.apply(name);
         if (found == null) {
             throw new Refusal(Refusal.Kind.NOT_FOUND, "unknown " + what + " '" + name + "'");
         }

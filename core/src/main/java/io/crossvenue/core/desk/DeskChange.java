@@ -7,14 +7,106 @@ import java.util.Objects;
 
 /** Something that an operator does to the desk. It is stored, so components are only ever added, at the end. */
 public sealed interface DeskChange {
+    /** A list of like rows, which may be too long for one message, or for history to keep. */
+    interface OfRows<T> {
+        List<T> rows();
+
+        DeskChange with(List<T> others);
+
+        /** What {@link Abridged} calls the rows. */
+        String what();
+    }
+
     /** Adds these, or replaces those of the same names. */
     record PutVenues(List<VenueTerms> venues) implements DeskChange {}
 
     /** Adds these, or replaces those of the same names. */
-    record PutContracts(List<Contract> contracts) implements DeskChange {}
+    record PutContracts(List<Contract> contracts) implements DeskChange, OfRows<Contract> {
+        @Override
+        public List<Contract> rows() {
+            return contracts;
+        }
+
+        @Override
+        public DeskChange with(List<Contract> others) {
+            return new PutContracts(others);
+        }
+
+        @Override
+        public String what() {
+            return Abridged.CONTRACTS;
+        }
+    }
+
+    /** Gives or corrects results. */
+    record Resolve(List<Payout> rows) implements DeskChange, OfRows<Payout> {
+        @Override
+        public DeskChange with(List<Payout> others) {
+            return new Resolve(others);
+        }
+
+        @Override
+        public String what() {
+            return "results";
+        }
+    }
+
+    /** Takes these contracts out of the desk, with their results and kill switches, and keeps their names taken. */
+    record Retire(List<Retired> rows) implements DeskChange, OfRows<Retired> {
+        @Override
+        public DeskChange with(List<Retired> others) {
+            return new Retire(others);
+        }
+
+        @Override
+        public String what() {
+            return "retirements";
+        }
+    }
+
+    /** Frees the names of these retired contracts, and drops their adjustments. */
+    record FreeNames(List<String> rows) implements DeskChange, OfRows<String> {
+        @Override
+        public DeskChange with(List<String> others) {
+            return new FreeNames(others);
+        }
+
+        @Override
+        public String what() {
+            return "freed names";
+        }
+    }
+
+    /** Books those whose ids are new. */
+    record Adjust(List<Adjustment> rows) implements DeskChange, OfRows<Adjustment> {
+        @Override
+        public DeskChange with(List<Adjustment> others) {
+            return new Adjust(others);
+        }
+
+        @Override
+        public String what() {
+            return "adjustments";
+        }
+    }
 
     /** Adds these, or replaces those of the same names. One given with no keys keeps those that it has. */
-    record PutTraders(List<Trader> traders) implements DeskChange {}
+    record PutTraders(List<Trader> traders) implements DeskChange, OfRows<Trader> {
+        @Override
+        public List<Trader> rows() {
+            return traders;
+        }
+
+        @Override
+        public DeskChange with(List<Trader> others) {
+            return new PutTraders(others);
+        }
+
+        @Override
+        public String what() {
+            return Abridged.TRADERS;
+        }
+    }
 
     /** Gives a trader another key. */
     record AddKey(String trader, String keyHash) implements DeskChange {}
@@ -23,7 +115,22 @@ public sealed interface DeskChange {
     record RevokeKey(String trader, String keyHash) implements DeskChange {}
 
     /** Keys that nobody holds, and that nobody may be given again. Only in {@link Desk#whole} and a {@link DeskRepair}. */
-    record PutRevokedKeys(List<String> keyHashes) implements DeskChange {}
+    record PutRevokedKeys(List<String> keyHashes) implements DeskChange, OfRows<String> {
+        @Override
+        public List<String> rows() {
+            return keyHashes;
+        }
+
+        @Override
+        public DeskChange with(List<String> others) {
+            return new PutRevokedKeys(others);
+        }
+
+        @Override
+        public String what() {
+            return "revoked keys";
+        }
+    }
 
     /** Sets a trader's limits, or the desk's if the name is empty. */
     record SetLimits(String trader, Limits limits) implements DeskChange {}
@@ -59,9 +166,20 @@ public sealed interface DeskChange {
             this(version.revision(), version.hash());
         }
 
+        public static DeskChange guarding(DeskVersion version, DeskChange change) {
+            return new Together(List.of(new IfStillAt(version), change));
+        }
+
         /** Compares the number alone, as the first release did. */
         public IfStillAt(int revision) {
             this(revision, 0);
+        }
+    }
+
+    /** Like {@link IfStillAt}, but the results and retirements that routers save by themselves do not count. */
+    record IfNotEditedSince(DeskVersion version) implements DeskChange {
+        public static DeskChange guarding(DeskVersion version, DeskChange change) {
+            return new Together(List.of(new IfNotEditedSince(version), change));
         }
     }
 
@@ -102,7 +220,6 @@ public sealed interface DeskChange {
     record Abridged(String what, int rows) implements DeskChange {
         static final String CONTRACTS = "contracts";
         static final String TRADERS = "traders";
-        static final String REVOKED_KEYS = "revoked keys";
     }
 
     /** Only in {@link Desk#whole}. */

@@ -30,6 +30,7 @@ public final class DeskChanges {
         each(change, DeskChange.PutContracts.class)
                 .forEach(put -> put.contracts().forEach(Contract::checked));
         each(change, DeskChange.PutTraders.class).forEach(put -> put.traders().forEach(Trader::checked));
+        each(change, DeskChange.Adjust.class).forEach(adjust -> adjust.rows().forEach(Adjustment::checked));
         each(change, DeskChange.SetLimits.class).forEach(set -> set.limits().checked());
         each(change, DeskChange.AnnounceFee.class).forEach(set -> set.fee().checked());
     }
@@ -97,12 +98,8 @@ public final class DeskChanges {
         if (change instanceof DeskChange.Together all) {
             return new DeskChange.Together(
                     all.changes().stream().map(DeskChanges::abridged).toList());
-        } else if (change instanceof DeskChange.PutContracts && rows(change) > NAMED_ROWS_MAX) {
-            return new DeskChange.Abridged(DeskChange.Abridged.CONTRACTS, rows(change));
-        } else if (change instanceof DeskChange.PutTraders && rows(change) > NAMED_ROWS_MAX) {
-            return new DeskChange.Abridged(DeskChange.Abridged.TRADERS, rows(change));
-        } else if (change instanceof DeskChange.PutRevokedKeys && rows(change) > NAMED_ROWS_MAX) {
-            return new DeskChange.Abridged(DeskChange.Abridged.REVOKED_KEYS, rows(change));
+        } else if (change instanceof DeskChange.OfRows<?> put && rows(change) > NAMED_ROWS_MAX) {
+            return new DeskChange.Abridged(put.what(), rows(change));
         }
         return change;
     }
@@ -115,33 +112,35 @@ public final class DeskChanges {
     private static int rows(DeskChange change) {
         if (change instanceof DeskChange.Together all) {
             return all.changes().stream().mapToInt(DeskChanges::rows).sum();
-        } else if (change instanceof DeskChange.PutContracts put) {
-            return put.contracts().size();
-        } else if (change instanceof DeskChange.PutTraders put) {
-            return put.traders().size();
-        } else if (change instanceof DeskChange.PutRevokedKeys put) {
-            return put.keyHashes().size();
+        } else if (change instanceof DeskChange.OfRows<?> put) {
+            return put.rows().size();
         } else if (change instanceof DeskChange.PutHistory put) {
             return put.lines().stream()
                     .mapToInt(line -> rows(line.revision().change()))
                     .sum();
         }
-        return change instanceof DeskChange.IfStillAt || change instanceof DeskChange.Confirmed ? 0 : 1;
+        return isGuard(change) || change instanceof DeskChange.Confirmed ? 0 : 1;
+    }
+
+    /** Whether this part only says when the rest may be saved. */
+    public static boolean isGuard(DeskChange part) {
+        return part instanceof DeskChange.IfStillAt
+                || part instanceof DeskChange.IfNotEditedSince
+                || part instanceof DeskChange.IfNotSwitchedSince;
     }
 
     private static Stream<DeskChange> pieces(DeskChange part) {
-        if (part instanceof DeskChange.PutContracts put) {
-            return cut(put.contracts(), SLICE_ROWS, DeskChange.PutContracts::new);
-        } else if (part instanceof DeskChange.PutTraders put) {
-            return cut(put.traders(), SLICE_ROWS, DeskChange.PutTraders::new);
-        } else if (part instanceof DeskChange.PutRevokedKeys put
-                && !put.keyHashes().isEmpty()) {
-            // An empty list is kept, since a desk with none is an earlier release's.
-            return cut(put.keyHashes(), SLICE_ROWS, DeskChange.PutRevokedKeys::new);
+        // An empty list is kept, since a desk with no list of revoked keys is an earlier release's.
+        if (part instanceof DeskChange.OfRows<?> put && !put.rows().isEmpty()) {
+            return cut(put);
         } else if (part instanceof DeskChange.PutHistory put) {
             return cut(put.lines(), 1, DeskChange.PutHistory::new);
         }
         return Stream.of(part);
+    }
+
+    private static <T> Stream<DeskChange> cut(DeskChange.OfRows<T> put) {
+        return cut(put.rows(), SLICE_ROWS, put::with);
     }
 
     private static <T> Stream<DeskChange> cut(List<T> rows, int size, Function<List<T>, DeskChange> put) {
@@ -151,20 +150,20 @@ public final class DeskChanges {
 
     private static List<DeskChange> merged(List<DeskChange> alike) {
         DeskChange first = alike.get(0);
-        if (first instanceof DeskChange.PutContracts) {
-            return List.of(new DeskChange.PutContracts(
-                    rowsOf(alike, DeskChange.PutContracts.class, DeskChange.PutContracts::contracts)));
-        } else if (first instanceof DeskChange.PutTraders) {
-            return List.of(new DeskChange.PutTraders(
-                    rowsOf(alike, DeskChange.PutTraders.class, DeskChange.PutTraders::traders)));
-        } else if (first instanceof DeskChange.PutRevokedKeys) {
-            return List.of(new DeskChange.PutRevokedKeys(
-                    rowsOf(alike, DeskChange.PutRevokedKeys.class, DeskChange.PutRevokedKeys::keyHashes)));
+        if (first instanceof DeskChange.OfRows<?> put) {
+            return List.of(merged(put, alike));
         } else if (first instanceof DeskChange.PutHistory) {
             return List.of(new DeskChange.PutHistory(
                     rowsOf(alike, DeskChange.PutHistory.class, DeskChange.PutHistory::lines)));
         }
         return alike;
+    }
+
+    @SuppressWarnings("unchecked") // They are all of the first one's class.
+    private static <T> DeskChange merged(DeskChange.OfRows<T> first, List<DeskChange> alike) {
+        return first.with(alike.stream()
+                .flatMap(part -> ((DeskChange.OfRows<T>) part).rows().stream())
+                .toList());
     }
 
     private static <P, T> List<T> rowsOf(List<DeskChange> puts, Class<P> kind, Function<P, List<T>> rows) {

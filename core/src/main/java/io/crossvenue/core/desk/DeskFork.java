@@ -109,7 +109,11 @@ final class DeskFork {
                                                     .rounding()))
                             .withSizeStep(terms.pick(ListingTerms::sizeStep)));
         }
-        return merged;
+        for (Listing listing : Stream.concat(owns.confirmed().stream(), others.confirmed().stream())
+                .toList()) {
+            merged = merged.confirming(listing);
+        }
+        return merged.inEvent(row.pick(Contract::event)).closingAt(row.pick(Contract::closesAtMicros));
     }
 
     /** Venue by venue, unless a branch has the contract trade everywhere under its name. */

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,6 +51,8 @@ public final class DeskRepair {
     private DeskChange change() {
         restoreVenues();
         restoreContracts();
+        restoreResults();
+        restoreAdjustments();
         boolean keysRestored = restoreTraders();
         Limits limits = limitsSet().contains("") ? fork.limits() : lost.limits();
         if (!limits.equals(kept.limits())) {
@@ -85,16 +88,13 @@ public final class DeskRepair {
     }
 
     private void restoreVenues() {
-        List<VenueTerms> venues = lost.venues().stream()
+        Stream<VenueTerms> venues = lost.venues().stream()
                 .map(other -> {
                     VenueTerms own = kept.venue(other.name());
                     return own == null || own.equals(other) ? other : fork.venue(own, other);
                 })
-                .filter(venue -> !venue.equals(kept.venue(venue.name())))
-                .toList();
-        if (!venues.isEmpty()) {
-            restore(count(venues, "venue"), new DeskChange.PutVenues(venues));
-        }
+                .filter(venue -> !venue.equals(kept.venue(venue.name())));
+        restoreRows("venue", DeskChange.PutVenues::new, venues);
     }
 
     private void restoreContracts() {
@@ -103,17 +103,57 @@ public final class DeskRepair {
                 .map(Contract::name)
                 .collect(Collectors.toSet());
         boolean anyMayHaveChanged = hasAbridged(DeskChange.Abridged.CONTRACTS);
-        List<Contract> contracts = lost.contracts().stream()
+        // First, since a retired contract's symbols may have passed to another.
+        restoreRows(
+                "retirement",
+                DeskChange.Retire::new,
+                lost.ends().retired().stream()
+                        .filter(retired -> kept.ends().retired(retired.contract()) == null)
+                        .filter(retired ->
+                                kept.contract(retired.contract()) == null || !changed.contains(retired.contract())));
+        Stream<Contract> contracts = lost.contracts().stream()
+                .filter(other -> kept.ends().retired(other.name()) == null)
                 .map(other -> {
                     Contract own = kept.contract(other.name());
                     return own == null || own.equals(other) || !(anyMayHaveChanged || changed.contains(own.name()))
                             ? other
                             : fork.contract(own, other);
                 })
-                .filter(contract -> !contract.equals(kept.contract(contract.name())))
-                .toList();
-        if (!contracts.isEmpty()) {
-            restore(count(contracts, "contract"), new DeskChange.PutContracts(contracts));
+                .filter(contract -> !contract.equals(kept.contract(contract.name())));
+        restoreRows("contract", DeskChange.PutContracts::new, contracts);
+    }
+
+    /** Each word has its date, so the later of two stands. */
+    private void restoreResults() {
+        restoreRows(
+                "result",
+                DeskChange.Resolve::new,
+                lost.ends().payouts().stream()
+                        .filter(payout -> repaired.contract(payout.contract()) != null)
+                        .filter(payout ->
+                                kept.ends().resolution(payout.contract()).isNews(payout)));
+    }
+
+    private void restoreAdjustments() {
+        restoreRows(
+                "adjustment",
+                DeskChange.Adjust::new,
+                lost.adjustments().all().stream()
+                        .filter(adjustment -> kept.adjustments().get(adjustment.id()) == null)
+                        .filter(adjustment -> repaired.contract(adjustment.contract()) != null));
+        lost.adjustments().all().stream()
+                .filter(other -> {
+                    Adjustment own = kept.adjustments().get(other.id());
+                    return own != null && !own.sameTermsAs(other);
+                })
+                .limit(DeskChanges.NAMED_ROWS_MAX)
+                .forEach(other -> leftOut.add("adjustment " + other.id() + ", because its id has been booked again"));
+    }
+
+    private <T> void restoreRows(String what, Function<List<T>, DeskChange> put, Stream<T> missing) {
+        List<T> rows = missing.toList();
+        if (!rows.isEmpty()) {
+            restore(count(rows, what), put.apply(rows));
         }
     }
 

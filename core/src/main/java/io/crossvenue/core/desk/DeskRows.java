@@ -13,6 +13,7 @@ public final class DeskRows {
     private enum Table {
         VENUES,
         CONTRACTS,
+        RESULTS,
         ROLES,
         KEYS,
         LIMITS,
@@ -53,9 +54,7 @@ public final class DeskRows {
     }
 
     private static Stream<DeskChange> parts(DeskChange change) {
-        return DeskChanges.each(change, DeskChange.class)
-                .filter(part ->
-                        !(part instanceof DeskChange.IfStillAt || part instanceof DeskChange.IfNotSwitchedSince));
+        return DeskChanges.each(change, DeskChange.class).filter(part -> !DeskChanges.isGuard(part));
     }
 
     private static boolean stops(DeskChange part) {
@@ -73,6 +72,12 @@ public final class DeskRows {
             return row(Table.VENUES, withdraw.venue());
         } else if (part instanceof DeskChange.PutContracts put) {
             return put.contracts().stream().map(contract -> new Row(Table.CONTRACTS, contract.name()));
+        } else if (part instanceof DeskChange.Retire retire) {
+            return retire.rows().stream().map(retired -> new Row(Table.CONTRACTS, retired.contract()));
+        } else if (part instanceof DeskChange.Resolve resolve) {
+            return resolve.rows().stream()
+                    .filter(payout -> !payout.reported())
+                    .map(payout -> new Row(Table.RESULTS, payout.contract()));
         } else if (part instanceof DeskChange.PutTraders put) {
             return put.traders().stream()
                     .flatMap(trader ->

@@ -41,12 +41,18 @@ public record DeskStop(long token, String by, ChangeDate date, int seenRevision,
 
     /** The revision with which shard 0 saves it. It is refused while a restore has taken its name, or it would end as nothing. */
     public Revision savedAfter(Desk desk, long atMicros) {
-        if (!isNamedIn(desk)) {
+        if (!isNamedIn(desk) && !namesRetiredContract(desk)) {
             throw new Refusal(
                     Refusal.Kind.UNAVAILABLE, "shard 0 lacks what this stop names, and has not been repaired yet");
         }
         DeskChange late = new DeskChange.Together(List.of(new DeskChange.Late(date.latestMicros()), effectOn(desk)));
         return Revision.following(desk.version(), token, by, atMicros, late).with(date);
+    }
+
+    private boolean namesRetiredContract(Desk desk) {
+        return change instanceof DeskChange.SetKill set
+                && set.kill().scope() == Kill.Scope.CONTRACT
+                && desk.ends().retired(set.kill().name()) != null;
     }
 
     private boolean isNamedIn(Desk desk) {

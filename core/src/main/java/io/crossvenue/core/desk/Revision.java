@@ -16,6 +16,9 @@ public record Revision(
     /** The author of the first revision, and of each that adds a venue from the cluster's file. */
     public static final String CONFIGURATION = "configuration";
 
+    /** The author of the results that venues report, and of retirements for age. No trader can have this name. */
+    public static final String UPKEEP = "desk upkeep";
+
     public Revision {
         date = Objects.requireNonNullElse(date, ChangeDate.NONE);
     }

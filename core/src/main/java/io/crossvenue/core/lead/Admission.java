@@ -80,6 +80,9 @@ final class Admission {
     }
 
     private void check(OrderKey key, Terms terms, List<Book> books) {
+        if (liquidity.ended(key.contract())) {
+            throw new Refusal(RefusalCode.CONTRACT_CLOSED, "contract " + key.contract() + " is closed");
+        }
         if (Market.closed(books)) {
             throw new Refusal(
                     RefusalCode.CONTRACT_CLOSED,
@@ -92,6 +95,12 @@ final class Admission {
                     (terms.options().venues().isEmpty() ? "no venue" : "none of the chosen venues") + " lists contract "
                             + key.contract());
         }
+        if (!any(books, book -> book.state() != Book.State.UNLISTED && !liquidity.crossed.awaitsOperator(book))) {
+            throw new Refusal(
+                    RefusalCode.NOT_LISTED,
+                    "the listings of " + key.contract()
+                            + " have been crossed since they were added; an operator must correct or confirm them");
+        }
         int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
         if (distance != 0) {
             DistanceCheck.require(liquidity, proposals.ledger(), key.contract(), terms, distance);
@@ -100,7 +109,8 @@ final class Admission {
 
     List<Book> booksOf(String contract, Terms terms) {
         if (proposals.ledger().desk().contract(contract) == null) {
-            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + contract + "'");
+            throw new Refusal(
+                    RefusalCode.UNKNOWN_CONTRACT, proposals.ledger().desk().whyNoContract(contract));
         }
         for (String venue : terms.options().venues()) {
             Refusal.require(

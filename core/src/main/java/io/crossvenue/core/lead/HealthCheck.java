@@ -53,6 +53,7 @@ public final class HealthCheck {
                 leader.ahead().history().loss(),
                 leader.ahead().history().restart().awaited(),
                 leader.unknownSymbols().limit(LISTED_MAX).toList(),
+                leader.crossedListings().limit(LISTED_MAX).toList(),
                 committed.desk().version(),
                 committed.desk().kills());
     }

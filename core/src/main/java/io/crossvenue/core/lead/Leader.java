@@ -83,6 +83,7 @@ public final class Leader {
     private final Decisions decisions;
     private final OrderWalk<Long> reconsidering;
     private final KillSwitches killSwitches;
+    private final ContractWatch contracts;
 
     private final List<Long> inheritedUrgent = new ArrayList<>();
     /** Null once the term has begun. */
@@ -158,6 +159,7 @@ public final class Leader {
         reports = new ChildReports(proposals, liquidity, routing, corrections, cancels, decisions, listener);
         admission = new Admission(proposals, liquidity, routing::waiting, time);
         restingOrders = new RestingOrders(proposals, liquidity, routing.recalls, decisions, time);
+        contracts = new ContractWatch(proposals, liquidity, time);
         strayPrices = new StrayPrices(liquidity::own);
         standby = new Standby(committed, liquidity, restingOrders, time);
     }
@@ -205,6 +207,7 @@ public final class Leader {
             toInherit = Collections.emptyIterator();
             toWatch = toInherit;
             restingOrders.start();
+            contracts.start();
             new MarketMemory(proposals, liquidity, time).start();
             proposals.propose(new DeskCommand.SliceKills(true));
             proposals.propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
@@ -336,6 +339,7 @@ public final class Leader {
     public void reconsider() {
         ahead().desk().venues().forEach(venue -> gateway(venue.name()).revise(venue));
         restingOrders.watchBooks();
+        contracts.deskChanged();
         killSwitches.searchAgain();
         reconsidering.start();
     }
@@ -362,6 +366,15 @@ public final class Leader {
                 .flatMap(venue -> liquidity.unlisted(venue.name()))
                 .map(routing.survey::state)
                 .filter(ListingState::unknownSymbol);
+    }
+
+    /** Listings that have been crossed since they were added, and are not used. */
+    public Stream<ListingState> crossedListings() {
+        return ahead().listingChecks()
+                .crossed()
+                .flatMap(contract -> liquidity.books(contract).stream())
+                .filter(liquidity.crossed::awaitsOperator)
+                .map(routing.survey::state);
     }
 
     /** The caller also stops this leader's timers and closes its connections. */

@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
  * @param unknownSymbols the first hundred
+ * @param crossedListings the first hundred that are not used until an operator corrects or confirms them
  * @param kills the switches that are on at this shard, whether or not shard 0 has saved them
  */
 public record ShardHealth(
@@ -31,6 +32,7 @@ public record ShardHealth(
         String lostHistory,
         List<String> uncheckedVenues,
         List<ListingState> unknownSymbols,
+        List<ListingState> crossedListings,
         DeskVersion desk,
         List<Kill> kills) {
 

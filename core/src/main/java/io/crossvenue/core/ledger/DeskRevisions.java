@@ -91,6 +91,9 @@ final class DeskRevisions {
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
+        next.contractsChangedSince(before).stream()
+                .filter(name -> next.contract(name) == null)
+                .forEach(ledger::forget);
         ledger.rulesChanged();
         return true;
     }

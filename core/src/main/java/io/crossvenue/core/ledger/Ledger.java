@@ -7,6 +7,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.Stray;
+import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
@@ -54,6 +55,7 @@ public final class Ledger {
     private final TombstoneReplay tombstoneReplay;
     private final Map<String, Note> quarantines = new LinkedHashMap<>();
     private final Map<String, LastMarket> markets = new LinkedHashMap<>();
+    private final ListingChecks listingChecks;
     private final DeskRevisions revisions;
     private final KillSweeper sweeper;
     private final StandingCancels cancels;
@@ -110,6 +112,7 @@ public final class Ledger {
                         List.of(),
                         List.of(),
                         null,
+                        List.of(),
                         List.of()),
                 listener);
     }
@@ -139,6 +142,7 @@ public final class Ledger {
                 new HistoryOwner(this), Objects.requireNonNullElse(state.history(), HistoryState.NONE));
         state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
         remember(state.markets());
+        listingChecks = new ListingChecks(state.listingChecks());
         alerts = state.alerts();
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
@@ -182,7 +186,8 @@ public final class Ledger {
                 List.copyOf(markets.values()),
                 List.of(),
                 cancels.state(),
-                epochs.all());
+                epochs.all(),
+                listingChecks.all());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -292,6 +297,10 @@ public final class Ledger {
         return markets.get(contract);
     }
 
+    public ListingChecks listingChecks() {
+        return listingChecks;
+    }
+
     public boolean mayRouteTo(String venue) {
         return !quarantines.containsKey(venue) && !desk().venueKilled(venue);
     }
@@ -321,7 +330,15 @@ public final class Ledger {
     }
 
     void remember(List<LastMarket> seen) {
-        seen.forEach(market -> markets.put(market.contract(), market));
+        seen.stream()
+                .filter(market -> desk().contract(market.contract()) != null)
+                .forEach(market -> markets.put(market.contract(), market));
+    }
+
+    /** The contract has left the desk. */
+    void forget(String contract) {
+        markets.remove(contract);
+        listingChecks.forget(contract);
     }
 
     boolean advanceClock(long toMicros) {
@@ -391,6 +408,7 @@ public final class Ledger {
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
         cancels.checkSubmit(key, terms, atMicros);
+        ContractState.requireOpen(desk(), key.contract(), atMicros);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
         long number = ++lastNumber;

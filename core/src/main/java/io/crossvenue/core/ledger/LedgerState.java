@@ -44,8 +44,10 @@ public record LedgerState(
         List<LastMarket> markets,
         List<TombstoneReplay.RefusedName> refusedNames,
         StandingCancels.@Nullable State cancels,
-        List<SessionEpoch> epochs) {
+        List<SessionEpoch> epochs,
+        List<ListingCheck> listingChecks) {
     public LedgerState {
+        listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
         epochs = Objects.requireNonNullElse(epochs, List.of());
         refusedNames = Objects.requireNonNullElse(refusedNames, List.of());
         rules = Objects.requireNonNullElse(rules, LedgerRules.UP_TO_0_3);
@@ -77,6 +79,7 @@ public record LedgerState(
                 markets,
                 refusedNames,
                 cancels,
-                epochs);
+                epochs,
+                listingChecks);
     }
 }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,17 +27,15 @@ public final class Relisting {
 
     /** The working orders that a change ends. A revision of the first release ended none, and must replay so. */
     static List<Order> displaced(OrderTable orders, Desk before, Desk after, Revision newest) {
-        if (newest.parentHash() == 0
-                || after.sharesContractsWith(before)
-                || before.contracts().stream().noneMatch(old -> replaces(before, old, after.contract(old.name())))) {
+        Set<String> replaced = after.contractsChangedSince(before).stream()
+                .filter(name -> replaces(before, before.contract(name), after.contract(name)))
+                .collect(Collectors.toSet());
+        if (newest.parentHash() == 0 || replaced.isEmpty()) {
             return List.of();
         }
         return orders.open()
-                .filter(order -> order.stop() == null
-                        && replaces(
-                                before,
-                                before.contract(order.key().contract()),
-                                after.contract(order.key().contract())))
+                .filter(order ->
+                        order.stop() == null && replaced.contains(order.key().contract()))
                 .toList();
     }
 

@@ -29,7 +29,7 @@ public final class RiskCheck {
     public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
         Desk desk = ledger.desk();
         if (desk.contract(key.contract()) == null) {
-            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract '" + key.contract() + "'");
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, desk.whyNoContract(key.contract()));
         }
         if (!ledger.history().loss().isEmpty()) {
             throw new Refusal(
@@ -125,7 +125,7 @@ public final class RiskCheck {
         long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
                 ? amended.filled() - amended.netFilled()
                 : 0;
-        return side.cost(stored.netYes())
+        return side.cost(stored.netYes() + ledger.desk().adjustments().netYes(key.trader(), key.contract()))
                 + terms.size()
                 - busted
                 + ledger.orders().indexesOf(key.trader()).exposure(key.contract(), side, through)

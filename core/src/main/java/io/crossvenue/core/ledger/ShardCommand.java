@@ -28,6 +28,17 @@ public sealed interface ShardCommand extends Command {
         }
     }
 
+    /** What comparing these contracts' listings has shown. */
+    record RememberListingChecks(List<ListingCheck> checks) implements ShardCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            checks.stream()
+                    .filter(check -> ledger.desk().contract(check.contract()) != null)
+                    .forEach(ledger.listingChecks()::put);
+            return true;
+        }
+    }
+
     /** From here on the ledger follows these rules. Earlier entries replay under those that they were written for. */
     record AdoptRules(LedgerRules rules) implements ShardCommand {
         @Override

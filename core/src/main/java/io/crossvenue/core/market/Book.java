@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One contract on one venue, in prices of YES whichever outcome the venue lists. */
 public final class Book {
+    public static final int NO_PAYOUT = -1;
+
     private final int number;
     private final String contract;
     private final VenueBooks feed;
@@ -33,6 +35,7 @@ public final class Book {
     private long staleThroughBatch = -1;
 
     private boolean seen;
+    private int payout = NO_PAYOUT;
 
     private ListingTerms published = ListingTerms.NONE;
     /** The largest tick that every price shown so far is on. */
@@ -83,7 +86,7 @@ public final class Book {
         listed = listing.outcome();
     }
 
-    /** A market numbers its books from 0, so that arrays can hold what is known of each. */
+    /** A market numbers its books from 0, so that arrays can hold what is known of each. A dropped book's number is used again. */
     public int number() {
         return number;
     }
@@ -120,6 +123,11 @@ public final class Book {
 
     public State state() {
         return state;
+    }
+
+    /** What the venue has said that the contract's YES pays, or {@link #NO_PAYOUT}. */
+    public int payout() {
+        return payout;
     }
 
     /** The orders that rest on this side. */
@@ -223,6 +231,16 @@ public final class Book {
         tellLadders();
         bids.clear();
         asks.clear();
+        stateChanged();
+    }
+
+    /** It takes the number of a dropped book, whose rules must not pass for its own. */
+    void succeed(Book dropped) {
+        rulesVersion = dropped.rulesVersion + 1;
+    }
+
+    void resolve(int venuePayout) {
+        payout = listed.price(venuePayout, Outcome.YES);
         stateChanged();
     }
 

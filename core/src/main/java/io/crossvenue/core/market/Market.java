@@ -5,11 +5,15 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.OrderIds;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** A shard's books. Every replica keeps them, so that a new leader can plan at once, and none of it is logged. */
 public final class Market {
@@ -19,6 +23,9 @@ public final class Market {
     private final Map<String, List<Book>> byContract = new HashMap<>();
     private Desk followed = Desk.EMPTY;
     private int booksMade;
+
+    /** Dropped books, whose numbers the next new ones take. */
+    private final Deque<Book> spent = new ArrayDeque<>();
 
     public Market(int shard, int shards) {
         this.shard = shard;
@@ -39,6 +46,20 @@ public final class Market {
         return byContract.getOrDefault(contract, List.of());
     }
 
+    public int contracts() {
+        return byContract.size();
+    }
+
+    /** Whether a contract of this name belongs to this shard. */
+    public boolean keeps(String contract) {
+        return OrderIds.shardOfContract(contract, shards) == shard;
+    }
+
+    /** Has the orders that wait on one contract's books looked at again. */
+    public static void wake(List<Book> books) {
+        books.stream().findFirst().ifPresent(Book::stateChanged);
+    }
+
     /** Whether these books' venues have closed their contract: one at least says so, and none may yet trade it. */
     public static boolean closed(List<Book> books) {
         boolean closed = false;
@@ -54,19 +75,38 @@ public final class Market {
     /** Adds a book for each new listing, and drops those of listings that are gone. */
     public void follow(Desk desk) {
         boolean sameVenues = desk.venues().size() == followed.venues().size();
-        for (Contract contract :
-                sameVenues && desk.sharesContractsWith(followed) ? List.<Contract>of() : desk.contracts()) {
-            boolean same = sameVenues && contract.equals(followed.contract(contract.name()));
-            if (!same && OrderIds.shardOfContract(contract.name(), shards) == shard) {
-                List<Book> before = books(contract.name());
-                List<Book> now = booksOf(desk, contract);
-                byContract.put(contract.name(), now);
-                before.stream()
-                        .filter(book -> !now.contains(book))
-                        .forEach(book -> book.feed().drop(book));
+        Set<String> changed = new TreeSet<>(desk.contractsChangedSince(followed));
+        if (!sameVenues) {
+            desk.contracts().forEach(contract -> changed.add(contract.name()));
+        }
+        for (String name : changed) {
+            if (keeps(name)) {
+                relist(name, desk);
             }
         }
         followed = desk;
+    }
+
+    private void relist(String name, Desk desk) {
+        List<Book> before = books(name);
+        Contract contract = desk.contract(name);
+        List<Book> now = contract == null ? List.of() : booksOf(desk, contract);
+        byContract.compute(name, (same, old) -> contract == null ? null : now);
+        for (Book book : before) {
+            if (!now.contains(book)) {
+                book.feed().drop(book);
+                spent.add(book);
+            }
+        }
+    }
+
+    private Book open(String contract, Listing listing) {
+        Book before = spent.poll();
+        Book book = feed(listing.venue()).add(before == null ? booksMade++ : before.number(), contract, listing);
+        if (before != null) {
+            book.succeed(before);
+        }
+        return book;
     }
 
     private List<Book> booksOf(Desk desk, Contract contract) {
@@ -77,7 +117,7 @@ public final class Market {
                 books.add(books(contract.name()).stream()
                         .filter(book -> book.listing().equals(listing))
                         .findFirst()
-                        .orElseGet(() -> feed(venue.name()).add(booksMade++, contract.name(), listing)));
+                        .orElseGet(() -> open(contract.name(), listing)));
             }
         }
         return books;

@@ -8,6 +8,7 @@ import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
@@ -28,6 +29,8 @@ public final class VenueBooks {
     private boolean halted;
     /** Books whose symbols the venue has said that it does not know. */
     private final Set<Book> unlisted = new LinkedHashSet<>();
+
+    private final Set<Book> unsavedResults = new LinkedHashSet<>();
 
     VenueBooks(String venue) {
         this.venue = venue;
@@ -84,6 +87,20 @@ public final class VenueBooks {
         }
     }
 
+    /** The venue says what its own YES pays. */
+    public void resolve(int key, int payout) {
+        Book book = book(key);
+        if (book != null) {
+            book.resolve(payout);
+            unsavedResults.add(book);
+        }
+    }
+
+    /** The books whose results the present connection has told. A leader removes each once the desk has its result. */
+    public Iterator<Book> unsavedResults() {
+        return unsavedResults.iterator();
+    }
+
     public void publish(int key, ListingTerms terms) {
         Book book = book(key);
         if (book != null) {
@@ -129,6 +146,8 @@ public final class VenueBooks {
 
     /** After a gap or silence no open book can be trusted until its next snapshot. The books get new keys. */
     public void broke() {
+        // The venue may correct a result unheard. It tells each one again with the next snapshot.
+        unsavedResults.clear();
         live = false;
         List<Book> kept = books.stream().filter(Objects::nonNull).toList();
         books.clear();
@@ -146,6 +165,7 @@ public final class VenueBooks {
     void drop(Book book) {
         reset(book.key, Book.State.AWAITED);
         books.set(book.key, null);
+        unsavedResults.remove(book);
         Arrays.fill(cells, 2 * book.key, 2 * book.key + 2, null);
         dropped++;
     }

@@ -4,6 +4,7 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of one shard's stored orders. A list holds one {@link OrderPage} at most. */
@@ -35,4 +36,7 @@ public interface FinishedOrders {
 
     /** Outlives the orders that made it. */
     Holding holding(String trader, String contract);
+
+    /** The holding of each trader whose stored orders have ever traded the contract. */
+    Map<String, Holding> holdingsIn(String contract);
 }

@@ -108,6 +108,7 @@ final class HoldingRows {
                 changes.add(new Change(Table.GENERAL, held.key(), Codec.encode(held.holding())));
                 changes.add(new Change(Table.GENERAL, oldCounterOf(held.key()), null));
                 changes.add(new Change(Table.GENERAL, counterOf(held.key()), null));
+                changes.add(HolderIndex.naming(held.key()));
                 highest = Math.max(highest, held.holding().throughVersion());
             }
         }

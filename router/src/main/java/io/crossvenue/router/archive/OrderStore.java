@@ -11,8 +11,12 @@ import io.crossvenue.router.Codec;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +60,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             Landmark.checkAndMove(tables, position);
             TradeTimes.begin(tables, position);
             holdings = new HoldingRows(tables);
+            HolderIndex.build(tables, holdings);
             recent = Unindexed.stored(tables);
             rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
@@ -173,6 +178,14 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
+    public Map<String, Holding> holdingsIn(String contract) {
+        // In this order, so that a trader whose orders are indexed in between is found in one of the two.
+        Set<String> traders = recent.tradersIn(contract);
+        traders.addAll(HolderIndex.traders(tables, contract));
+        return traders.stream().collect(Collectors.toMap(Function.identity(), trader -> holding(trader, contract)));
+    }
+
+    @Override
     public synchronized void close() {
         if (!closed) {
             closed = true;
@@ -208,9 +221,10 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         if (recent.through() > recent.after) {
             List<Change> changes = new ArrayList<>();
             List<Change> counters = new ArrayList<>(recent.size());
-            recent.writeTo(
-                    new OrderIndexes.Writer(changes),
-                    (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
+            recent.writeTo(new OrderIndexes.Writer(changes), (trader, contract, netYes) -> {
+                counters.add(HoldingRows.adding(trader, contract, netYes));
+                changes.add(HolderIndex.naming(trader, contract));
+            });
             Unindexed next = recent.next();
             changes.add(next.mark());
             counters.addAll(changes);

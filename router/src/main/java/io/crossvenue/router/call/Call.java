@@ -139,4 +139,7 @@ public sealed interface Call {
 
     /** Answered with {@link Notice.DeskAt}, or refused if these contracts would disturb the shard's open orders. */
     record CheckListings(List<Contract> contracts) implements Call {}
+
+    /** For the contract's shard. Answered with {@link Notice.DeskAt}, or refused while the contract is still in use. */
+    record CheckRetirement(String contract) implements Call {}
 }

@@ -145,6 +145,11 @@ final class FeedReader {
         }
 
         @Override
+        public void resolved(int key, int payout) {
+            tellBooks(key, (books, book) -> books.resolve(book, payout));
+        }
+
+        @Override
         public void halted(boolean now) {
             if (open) {
                 LOG.warn("{} says that it {}", source.venue(), now ? "has halted" : "trades again");

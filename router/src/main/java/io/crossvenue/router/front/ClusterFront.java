@@ -336,6 +336,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public CompletableFuture<?> checkRetirement(String contract) {
+        return call(shardOf(contract), "", new Call.CheckRetirement(contract), Notice.DeskAt.class);
+    }
+
+    @Override
     public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
         return deskCalls.change(by, change, timing);
     }

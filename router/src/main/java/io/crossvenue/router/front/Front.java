@@ -177,8 +177,11 @@ public interface Front {
      */
     CompletableFuture<Desk> change(String by, DeskChange change, Timing timing);
 
-    /** Fails with {@code CONFLICT} if saving these would replace a symbol under open orders, or take one that is in use. */
+    /** Fails with {@code CONFLICT} if saving these would replace a symbol under open orders, take one that is in use, or hand a position to another market. */
     CompletableFuture<?> checkListings(List<Contract> contracts);
+
+    /** Fails with {@code CONFLICT} while the contract has an open order, a live child, or a position with no result. */
+    CompletableFuture<?> checkRetirement(String contract);
 
     default CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {

@@ -3,6 +3,7 @@ package io.crossvenue.router.venues;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.money.Dollars;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
@@ -66,6 +67,14 @@ public final class GuardedFeed implements FeedSession {
         public void terms(int key, ListingTerms terms) {
             Objects.requireNonNull(terms);
             guard.hear(() -> router.terms(key, terms));
+        }
+
+        @Override
+        public void resolved(int key, int payout) {
+            if (payout < 0 || payout > Dollars.ONE) {
+                throw new IllegalArgumentException("a payout must be from 0 to " + Dollars.ONE + ", not " + payout);
+            }
+            guard.hear(() -> router.resolved(key, payout));
         }
 
         @Override

@@ -214,6 +214,7 @@ abstract class OrderStoreContract {
             copy.accept(store.ordersPage(copy.through(), Long.MAX_VALUE));
 
             assertThat(copy.holding("T0", "C0")).isEqualTo(new Holding(0, 12));
+            assertThat(copy.holdingsIn("C0")).containsEntry("T0", new Holding(0, 12));
         }
     }
 
@@ -251,8 +252,9 @@ abstract class OrderStoreContract {
                 Tables.Table.GENERAL,
                 new byte[] {1},
                 new byte[] {-1},
-                (key, value) -> key[0] == 'h' || key[0] == 'w' || key.length == 1 || left.add(key));
+                (key, value) -> key[0] == 'h' || key[0] == 'H' || key[0] == 'w' || key.length == 1 || left.add(key));
         assertThat(left).isEmpty();
+        assertThat(store.holdingsIn("C0")).containsOnlyKeys("T0", "T1", "T2");
     }
 
     /** Orders finish out of turn and are corrected, while the store is indexed, aged and restarted at random. */
@@ -299,6 +301,7 @@ abstract class OrderStoreContract {
             range(4, 36).forEach(order -> upgraded.append(packed(List.of(order))));
 
             assertThat(upgraded.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(heldByT0(36)));
+            assertThat(upgraded.holdingsIn("C" + 2 * OrderStore.PAGE_ROWS)).containsOnlyKeys("A");
         }
     }
 

@@ -1,6 +1,9 @@
 package io.crossvenue.core.lead.liquidity;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ContractState;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.gateway.Availability;
@@ -37,10 +40,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What a leader can trade with: the books, less the desk's claims, on the venues that it is in contact with. */
 public final class Liquidity {
+
+    /** What is known of retired contracts is dropped once they are this many more than the rest. */
+    private static final int RETIRED_KEPT = 1_000;
+
     public final RestingSizes restingSizes = new RestingSizes(this);
     public final VenueQueues queues = new VenueQueues();
 
+    public final CrossedListings crossed;
+
     private final Market market;
+    private final Time time;
     private final RefusedTerms refusedTerms;
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
@@ -48,11 +58,17 @@ public final class Liquidity {
     private final RulesCache statedRules = new RulesCache();
     private final Map<String, OwnOrders> own = new HashMap<>();
     private @Nullable OwnBook[] ownByBook = new OwnBook[0];
+
+    /** The book that each of those is for, since a number passes to another book. */
+    private @Nullable Book[] bookByNumber = new Book[0];
+
     private long priorities;
 
     public Liquidity(
             Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
         this.market = market;
+        this.time = time;
+        crossed = new CrossedListings(this, proposals);
         refusedTerms = new RefusedTerms(time);
         this.proposals = proposals;
         this.gateways = gateways;
@@ -104,7 +120,9 @@ public final class Liquidity {
         long reach = Long.MAX_VALUE;
         for (Book book : books(contract)) {
             int best = book.bestPrice(side.opposite());
-            if (best != 0 && (book.stale() ? mayTrade(book) : !book.feed().halted()) && counts.test(book)) {
+            if (best != 0
+                    && (book.stale() ? mayTrade(book) : !book.feed().halted() && !crossed.awaitsOperator(book))
+                    && counts.test(book)) {
                 reach = Math.min(reach, side.cost(best) - 1);
             }
         }
@@ -129,7 +147,24 @@ public final class Liquidity {
 
     /** Whether neither the desk nor the venue has stopped trading there. */
     public boolean mayTrade(Book book) {
-        return proposals.ledger().mayRouteTo(book.venue()) && !book.feed().halted();
+        return mayRouteTo(book) && !book.feed().halted();
+    }
+
+    /** False under a kill switch or a quarantine of its venue, and while its listing looks wrong. */
+    public boolean mayRouteTo(Book book) {
+        return proposals.ledger().mayRouteTo(book.venue()) && !crossed.barred(book);
+    }
+
+    /** Whether the contract takes no more orders: the desk has closed it, or any of its venues has given a result. */
+    public boolean ended(String contract) {
+        for (Book book : books(contract)) {
+            if (book.payout() != Book.NO_PAYOUT) {
+                return true;
+            }
+        }
+        Desk desk = proposals.ledger().desk();
+        Contract listed = desk.contract(contract);
+        return listed != null && ContractState.of(desk, listed, time.wallMicros()) != ContractState.OPEN;
     }
 
     VenueBooks feed(String venue) {
@@ -137,15 +172,20 @@ public final class Liquidity {
     }
 
     public OwnOrders own(String contract) {
+        if (own.size() > 2 * market.contracts() + RETIRED_KEPT) {
+            own.keySet().removeIf(name -> books(name).isEmpty());
+        }
         return own.computeIfAbsent(contract, name -> new OwnOrders());
     }
 
     public OwnBook own(Book book) {
         if (book.number() >= ownByBook.length) {
             ownByBook = Arrays.copyOf(ownByBook, 2 * market.booksMade());
+            bookByNumber = Arrays.copyOf(bookByNumber, ownByBook.length);
         }
         OwnBook known = ownByBook[book.number()];
-        if (known == null) {
+        if (known == null || !book.equals(bookByNumber[book.number()])) {
+            bookByNumber[book.number()] = book;
             known = own(book.contract()).on(book.venue());
             ownByBook[book.number()] = known;
         }

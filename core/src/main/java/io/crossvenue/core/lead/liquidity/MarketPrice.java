@@ -24,6 +24,7 @@ public final class MarketPrice {
         this.side = side;
         tradable = liquidity.books(contract).stream()
                 .filter(book -> book.state() == Book.State.OPEN || book.state() == Book.State.AWAITED)
+                .filter(book -> !liquidity.crossed.awaitsOperator(book))
                 .toList();
     }
 

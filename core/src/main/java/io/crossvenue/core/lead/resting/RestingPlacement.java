@@ -2,7 +2,6 @@ package io.crossvenue.core.lead.resting;
 
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.gateway.Availability;
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -31,7 +30,6 @@ public final class RestingPlacement {
     private static final int CENT = Dollars.ONE / 100;
 
     private final Liquidity liquidity;
-    private final Proposals proposals;
 
     /** A price at a venue, in the order's outcome. */
     public record Place(Book book, int price) {}
@@ -46,9 +44,8 @@ public final class RestingPlacement {
         CAN_IMPROVE
     }
 
-    public RestingPlacement(Liquidity liquidity, Proposals proposals) {
+    public RestingPlacement(Liquidity liquidity) {
         this.liquidity = liquidity;
-        this.proposals = proposals;
     }
 
     /** The venue where the order stands furthest ahead of the others on its side, if it can rest anywhere. */
@@ -96,7 +93,9 @@ public final class RestingPlacement {
 
     /** Whether a kill switch, a halt, new terms or the other side rules this child out. */
     boolean outlawed(Order order, Child child) {
-        return !proposals.ledger().mayRouteTo(child.venue())
+        Book book = liquidity.bookOf(order, child);
+        return book == null
+                || !liquidity.mayRouteTo(book)
                 || liquidity.crossesDesk(order, child)
                 || throughMarket(order, child)
                 || !keepsLimit(order, order.terms(), child);

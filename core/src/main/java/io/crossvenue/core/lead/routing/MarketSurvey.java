@@ -40,7 +40,7 @@ public final class MarketSurvey {
         this.colleagues = colleagues;
         this.time = time;
         this.planner = planner;
-        unused = new UnusedSize(proposals, liquidity, offers);
+        unused = new UnusedSize(liquidity, offers);
     }
 
     public Quote quote(String contract, Terms terms) {

@@ -74,7 +74,7 @@ public final class Routing {
         events = listener::count;
         deskCaughtUp = listener::deskCaughtUp;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
-        RestingPlacement resting = new RestingPlacement(liquidity, proposals);
+        RestingPlacement resting = new RestingPlacement(liquidity);
         reserved = new ReservedPrices(liquidity, scheduler, time);
         holds = new Holds(proposals, liquidity, time);
         allowance = new ChildAllowance(proposals, tactics, events);
@@ -150,7 +150,8 @@ public final class Routing {
             proposals.propose(swept);
         } else if (order.terms().expiredAt(time.wallMicros())) {
             stop(order, Stop.EXPIRY);
-        } else if (Market.closed(liquidity.books(order))) {
+        } else if (Market.closed(liquidity.books(order))
+                || liquidity.ended(order.key().contract())) {
             stop(order, Stop.CONTRACT_CLOSED);
         } else {
             holds.followClocks(order);

@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -20,13 +19,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the size within an order's limit that a round cannot use, and says why. */
 final class UnusedSize {
-    private final Proposals proposals;
+
     private final Liquidity liquidity;
     private final Offers offers;
 
-    UnusedSize(Proposals proposals, Liquidity liquidity, Offers offers) {
+    UnusedSize(Liquidity liquidity, Offers offers) {
         this.offers = offers;
-        this.proposals = proposals;
+
         this.liquidity = liquidity;
     }
 
@@ -112,7 +111,7 @@ final class UnusedSize {
             return Why.NOT_CHOSEN;
         } else if (terms.options().postOnly()) {
             return Why.POST_ONLY;
-        } else if (!proposals.ledger().mayRouteTo(book.venue())) {
+        } else if (!liquidity.mayRouteTo(book)) {
             return Why.SWITCHED_OFF;
         } else if (offers.counts(taker, book)) {
             return null;

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -27,6 +28,13 @@ public final class DeskBounds {
                         .flatMap(put -> put.contracts().stream())
                         .filter(contract -> desk.contract(contract.name()) == null)
                         .count());
+        checkRows(
+                "adjustments",
+                desk.adjustments().all().size(),
+                DeskChanges.each(change, DeskChange.Adjust.class)
+                        .mapToLong(adjust -> adjust.rows().size())
+                        .sum());
+        ContractRules.check(desk, change);
         checkRows(
                 "traders",
                 desk.traders().size(),

@@ -68,6 +68,9 @@ public final class DeskKeeper {
             requireStillInForce(earlier, change);
             return earlier;
         }
+        if (own().adjustments().repeatedBy(change)) {
+            return own().version();
+        }
         DeskChange whole = change instanceof DeskChange.Staged staged
                 ? term.leader.ahead().staging().joined(token, staged.slices())
                 : change;

@@ -2,10 +2,10 @@ package io.crossvenue.router.shard.replica;
 
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.ledger.Ledger;
-import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.desk.ContractChecks;
 import io.crossvenue.router.shard.desk.DeskKeeper;
 import io.crossvenue.router.shard.leader.CallHandlers;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -18,6 +18,7 @@ record DeskHandler(
         LeaderTerm term,
         Ledger committed,
         DeskKeeper desk,
+        ContractChecks contracts,
         DeskWait deskWait,
         SharedConfirmations confirmations) {
     void addTo(CallHandlers handlers) {
@@ -25,6 +26,9 @@ record DeskHandler(
         handlers.on(Call.TakeStop.class, this::takeStop);
         handlers.on(Call.StageDesk.class, this::stage);
         handlers.on(Call.CheckListings.class, this::checkListings);
+        handlers.on(
+                Call.CheckRetirement.class,
+                (caller, check) -> contracts.checkRetirement(caller, check.contract(), () -> tellDesk(caller)));
         handlers.on(
                 Call.ShowDesk.class, (caller, show) -> confirmations.whenConfirmed(() -> caller.tell(deskAt(caller))));
         handlers.on(Call.AwaitDesk.class, this::await);
@@ -49,8 +53,7 @@ record DeskHandler(
     }
 
     private void checkListings(Caller caller, Call.CheckListings check) {
-        Relisting.check(term.leader.ahead(), check.contracts());
-        tellDesk(caller);
+        contracts.checkListings(caller, check.contracts(), () -> tellDesk(caller));
     }
 
     private void await(Caller caller, Call.AwaitDesk await) {

@@ -9,7 +9,10 @@ import io.crossvenue.router.archive.Archive;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.desk.ContractChecks;
 import io.crossvenue.router.shard.desk.DeskKeeper;
+import io.crossvenue.router.shard.desk.ReportedResults;
+import io.crossvenue.router.shard.desk.Retirements;
 import io.crossvenue.router.shard.history.HistoryCheck;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.CallHandlers;
@@ -55,6 +58,8 @@ final class LeaderService {
             new ClockAlerts(term, context.clock().wrong()).start();
         }
         desk = new DeskKeeper(context, term);
+        new ReportedResults(context, term, committed, market).start();
+        new Retirements(context, term, committed, market, lookup).start();
         history = new HistoryCheck(context, term, committed, lookup);
         new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
@@ -64,7 +69,8 @@ final class LeaderService {
         deskWait = new DeskWait(context, term, committed);
 
         orders.addTo(handlers);
-        new DeskHandler(context, term, committed, desk, deskWait, confirmations).addTo(handlers);
+        ContractChecks contracts = new ContractChecks(term, market, lookup);
+        new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
         new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);
         new SessionCalls(context, term).addTo(handlers);

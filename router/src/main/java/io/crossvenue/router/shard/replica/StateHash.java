@@ -10,14 +10,15 @@ import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /**
- * A hash of a ledger: the sum of one for each order, and one for each other part. An open order costs nothing until it
- * changes. The hash depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
+ * A hash of a ledger: the sum of one for each order, each row of the desk's large tables, and each other part. Open orders and
+ * those rows cost nothing until they change. The hash depends on the state alone, not on whether that came from a snapshot or from the log. Used on one thread.
  */
 final class StateHash {
     private OrderImage orders = OrderImage.EMPTY;
     private long[] bySlot = {};
     private Desk desk = Desk.EMPTY;
     private long deskHash;
+    private long rowsHash;
     private long ordersHash;
 
     /** Each call must be for the same ledger, at a later moment. */
@@ -32,13 +33,14 @@ final class StateHash {
         });
         orders = newOrders;
         if (!newDesk.equals(desk)) {
+            newDesk.compareRows(
+                    desk, (old, now) -> rowsHash += (now == null ? 0 : of(now)) - (old == null ? 0 : of(old)));
             desk = newDesk;
-            deskHash = of(List.of(
-                    desk.version(), desk.kills(), desk.limits(), desk.venues(), desk.contracts(), desk.traders()));
+            deskHash = of(List.of(desk.version(), desk.kills(), desk.limits(), desk.venues(), desk.traders()));
         }
         long[] ended = {0};
         newOrders.forEachEnded((bytes, start, length) -> ended[0] += ofBytes(bytes, start, length));
-        return ordersHash + ended[0] + deskHash + of(rest);
+        return ordersHash + ended[0] + deskHash + rowsHash + of(rest);
     }
 
     private static long of(Object value) {

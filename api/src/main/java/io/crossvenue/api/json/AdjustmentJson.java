@@ -1,0 +1,53 @@
+package io.crossvenue.api.json;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Terms;
+import java.util.List;
+
+/** Adjustments to positions, as operators send and see them. */
+public final class AdjustmentJson {
+    public static final List<String> FIELDS =
+            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note");
+
+    private static final long CONTRACTS_MAX = Sizes.whole(Terms.SIZE_MAX);
+
+    private AdjustmentJson() {}
+
+    public static Adjustment read(JsonFields body, String by) {
+        Adjustment adjustment = new Adjustment(
+                        body.text("id"),
+                        body.text("trader"),
+                        body.text("contract"),
+                        body.text("venue"),
+                        Sizes.of(body.whole("size", -CONTRACTS_MAX, CONTRACTS_MAX)),
+                        body.limit("price"),
+                        body.has("fee") ? body.micros("fee") : 0,
+                        body.has("note") ? body.text("note") : "",
+                        by,
+                        0)
+                .checked();
+        Refusal.require(
+                Math.abs(adjustment.feeMicros()) <= Sizes.valueMicros(Dollars.ONE, Math.abs(adjustment.size())),
+                "fee is in dollars, and may be at most 1 for each contract");
+        return adjustment;
+    }
+
+    public static void booked(JsonOut out, Adjustment adjustment) {
+        terms(out, adjustment);
+        out.text("by", adjustment.by()).time("at", adjustment.atMicros());
+    }
+
+    static void terms(JsonOut out, Adjustment adjustment) {
+        out.text("id", adjustment.id())
+                .text("trader", adjustment.trader())
+                .text("contract", adjustment.contract())
+                .text("venue", adjustment.venue())
+                .size("size", adjustment.size())
+                .price("price", adjustment.price())
+                .money("fee", adjustment.feeMicros())
+                .text("note", adjustment.note());
+    }
+}

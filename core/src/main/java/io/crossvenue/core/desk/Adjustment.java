@@ -1,0 +1,44 @@
+package io.crossvenue.core.desk;
+
+import io.crossvenue.core.Hundredths;
+import io.crossvenue.core.Refusal;
+
+/**
+ * A trade that an operator books by hand: an opening position, one half of a transfer, or a repair. It is stored, with all
+ * that a fill on that venue would add to a position.
+ *
+ * @param id chosen by the operator, and unique in the desk
+ * @param size of YES bought, or sold if it is negative
+ * @param price of YES
+ * @param by the operator
+ * @param atMicros 0 until the desk has booked it
+ */
+public record Adjustment(
+        String id,
+        String trader,
+        String contract,
+        String venue,
+        @Hundredths long size,
+        int price,
+        long feeMicros,
+        String note,
+        String by,
+        long atMicros) {
+    private static final int NOTE_LENGTH_MAX = 300;
+
+    /** Throws a {@link Refusal} unless it is valid as input. */
+    public Adjustment checked() {
+        Names.check("id", id);
+        Refusal.require(size != 0, "size must not be 0; it is negative for a sale");
+        Refusal.require(note.length() <= NOTE_LENGTH_MAX, "note may have at most " + NOTE_LENGTH_MAX + " characters");
+        return this;
+    }
+
+    public boolean sameTermsAs(Adjustment other) {
+        return booked("", 0).equals(other.booked("", 0));
+    }
+
+    Adjustment booked(String operator, long micros) {
+        return new Adjustment(id, trader, contract, venue, size, price, feeMicros, note, operator, micros);
+    }
+}

@@ -1,0 +1,88 @@
+package io.crossvenue.core.desk;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Every {@link Adjustment} that the desk has booked. Each is kept until its contract has retired and been forgotten. Immutable. */
+public final class Adjustments {
+    static final Adjustments NONE = new Adjustments(new SortedRows<>(), new SortedRows<>());
+
+    final SortedRows<Adjustment> byId;
+    private final SortedRows<List<Adjustment>> byPosition;
+
+    private Adjustments(SortedRows<Adjustment> byId, SortedRows<List<Adjustment>> byPosition) {
+        this.byId = byId;
+        this.byPosition = byPosition;
+    }
+
+    public @Nullable Adjustment get(String id) {
+        return byId.get(id);
+    }
+
+    /** In the order of their ids. */
+    public Collection<Adjustment> all() {
+        return byId.values();
+    }
+
+    public Stream<Adjustment> in(String contract) {
+        return byPosition.startingWith(position(contract, "")).stream().flatMap(List::stream);
+    }
+
+    /** What they add to the trader's position. */
+    public long netYes(String trader, String contract) {
+        return byId.size() == 0
+                ? 0
+                : at(position(contract, trader)).stream()
+                        .mapToLong(Adjustment::size)
+                        .sum();
+    }
+
+    /** Whether the change books only what has been booked. */
+    public boolean repeatedBy(DeskChange change) {
+        return change instanceof DeskChange.Adjust adjust
+                && adjust.rows().stream().allMatch(asked -> {
+                    Adjustment booked = get(asked.id());
+                    return booked != null && booked.sameTermsAs(asked);
+                });
+    }
+
+    /** An id that has been booked stays as it is. */
+    Adjustments with(List<Adjustment> adjustments, long atMicros) {
+        Map<String, @Nullable Adjustment> added = new HashMap<>();
+        Map<String, @Nullable List<Adjustment>> positions = new HashMap<>();
+        for (Adjustment asked : adjustments) {
+            Adjustment booked = asked.atMicros() == 0 ? asked.booked(asked.by(), atMicros) : asked;
+            if (get(booked.id()) == null && added.putIfAbsent(booked.id(), booked) == null) {
+                positions
+                        .computeIfAbsent(position(booked.contract(), booked.trader()), key -> new ArrayList<>(at(key)))
+                        .add(booked);
+            }
+        }
+        return new Adjustments(byId.with(added), byPosition.with(positions));
+    }
+
+    Adjustments without(List<String> contracts) {
+        Map<String, @Nullable Adjustment> ids = new HashMap<>();
+        Map<String, @Nullable List<Adjustment>> positions = new HashMap<>();
+        contracts.stream().flatMap(this::in).forEach(adjustment -> {
+            ids.put(adjustment.id(), null);
+            positions.put(position(adjustment.contract(), adjustment.trader()), null);
+        });
+        return new Adjustments(byId.with(ids), byPosition.with(positions));
+    }
+
+    private List<Adjustment> at(String position) {
+        return Objects.requireNonNullElse(byPosition.get(position), List.of());
+    }
+
+    /** No name holds a space. */
+    private static String position(String contract, String trader) {
+        return contract + " " + trader;
+    }
+}

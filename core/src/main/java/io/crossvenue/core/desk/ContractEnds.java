@@ -1,0 +1,76 @@
+package io.crossvenue.core.desk;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** How contracts have ended: the results of those that are still listed, and the names of those that have retired. Immutable. */
+public final class ContractEnds {
+    static final ContractEnds NONE = new ContractEnds(new SortedRows<>(), new SortedRows<>());
+
+    final SortedRows<Resolution> resolutions;
+    final SortedRows<Retired> retired;
+
+    private ContractEnds(SortedRows<Resolution> resolutions, SortedRows<Retired> retired) {
+        this.resolutions = resolutions;
+        this.retired = retired;
+    }
+
+    public Resolution resolution(String contract) {
+        return Objects.requireNonNullElse(resolutions.get(contract), Resolution.NONE);
+    }
+
+    /** The names of the contracts that have a result on any venue. */
+    public Iterator<String> resolved() {
+        return resolutions.values().stream()
+                .map(resolution -> resolution.words().get(0).contract())
+                .iterator();
+    }
+
+    /** Null unless a contract has retired under this name, and the name is still taken. */
+    public @Nullable Retired retired(String name) {
+        return retired.get(name);
+    }
+
+    public Collection<Retired> retired() {
+        return retired.values();
+    }
+
+    List<Payout> payouts() {
+        return resolutions.values().stream()
+                .flatMap(resolution -> resolution.words().stream())
+                .toList();
+    }
+
+    ContractEnds resolving(List<Payout> payouts, long atMicros) {
+        Map<String, @Nullable Resolution> edits = new HashMap<>();
+        for (Payout payout : payouts) {
+            edits.compute(
+                    payout.contract(),
+                    (contract, edited) -> (edited == null ? resolution(contract) : edited).with(payout, atMicros));
+        }
+        return new ContractEnds(resolutions.with(edits), retired);
+    }
+
+    ContractEnds retiring(List<Retired> names, long atMicros) {
+        Map<String, @Nullable Resolution> dropped = new HashMap<>();
+        Map<String, @Nullable Retired> added = new HashMap<>();
+        for (Retired name : names) {
+            if (retired(name.contract()) == null) {
+                dropped.put(name.contract(), null);
+                added.put(name.contract(), name.atMicros() == 0 ? new Retired(name.contract(), atMicros) : name);
+            }
+        }
+        return new ContractEnds(resolutions.with(dropped), retired.with(added));
+    }
+
+    ContractEnds forgetting(List<String> names) {
+        Map<String, @Nullable Retired> dropped = new HashMap<>();
+        names.forEach(name -> dropped.put(name, null));
+        return new ContractEnds(resolutions, retired.with(dropped));
+    }
+}

@@ -1,0 +1,52 @@
+package io.crossvenue.core.desk;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last {@link Payout} that each venue has reported for one contract, and the last that operators have given for each
+ * venue or for all. Both are kept, because a venue repeats its word at every reconnection, and that must not undo an
+ * operator's correction.
+ */
+public record Resolution(List<Payout> words) {
+    public static final Resolution NONE = new Resolution(List.of());
+
+    public boolean isEmpty() {
+        return words.isEmpty();
+    }
+
+    /** What stands on the venue: an operator's latest word for it, or else its own. */
+    public @Nullable Payout on(String venue) {
+        return words.stream()
+                .filter(word -> word.venue().equals(venue) || word.venue().equals(Payout.ALL_VENUES))
+                .max(Comparator.comparing((Payout word) -> !word.reported()).thenComparingLong(Payout::atMicros))
+                .orElse(null);
+    }
+
+    public @Nullable Payout reportedBy(String venue) {
+        return words.stream()
+                .filter(word -> word.reported() && word.venue().equals(venue))
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** When the last word was saved; 0 if there is none. */
+    public long lastMicros() {
+        return words.stream().mapToLong(Payout::atMicros).max().orElse(0);
+    }
+
+    /** A new word is dated after all others, whatever the clock says. One that has a date replaces only an older one. */
+    Resolution with(Payout word, long nowMicros) {
+        Payout dated = word.atMicros() == 0 ? word.at(Math.max(nowMicros, lastMicros() + 1)) : word;
+        return isNews(dated)
+                ? new Resolution(Stream.concat(words.stream().filter(old -> !dated.replaces(old)), Stream.of(dated))
+                        .toList())
+                : this;
+    }
+
+    boolean isNews(Payout dated) {
+        return words.stream().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
+    }
+}

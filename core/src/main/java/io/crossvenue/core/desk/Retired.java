@@ -1,0 +1,8 @@
+package io.crossvenue.core.desk;
+
+/**
+ * The name of a contract that has left the desk. It stays taken while the contract's orders are kept. It is stored.
+ *
+ * @param atMicros 0 until the desk has saved it
+ */
+public record Retired(String contract, long atMicros) {}

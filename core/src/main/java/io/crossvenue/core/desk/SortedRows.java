@@ -1,0 +1,190 @@
+package io.crossvenue.core.desk;
+
+import java.util.AbstractCollection;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable map from names to rows, in the order of the names. The rows lie in blocks, and an edit copies only the
+ * blocks that it touches. The rest are shared, which also lets two versions be compared without reading them.
+ */
+final class SortedRows<V> {
+    private static final int BLOCK_ROWS_MAX = 128;
+
+    /** None is empty. */
+    private final List<Block<V>> blocks;
+
+    private final int size;
+
+    private record Block<V>(List<String> names, List<V> rows) {}
+
+    SortedRows() {
+        this(List.of(), 0);
+    }
+
+    private SortedRows(List<Block<V>> blocks, int size) {
+        this.blocks = blocks;
+        this.size = size;
+    }
+
+    int size() {
+        return size;
+    }
+
+    @Nullable
+    V get(String name) {
+        if (blocks.isEmpty()) {
+            return null;
+        }
+        Block<V> block = blocks.get(blockOf(name));
+        int place = Collections.binarySearch(block.names, name);
+        return place < 0 ? null : block.rows.get(place);
+    }
+
+    /** A view, which costs nothing until it is read. */
+    Collection<V> values() {
+        return new AbstractCollection<>() {
+            @Override
+            public Iterator<V> iterator() {
+                return blocks.stream().flatMap(block -> block.rows.stream()).iterator();
+            }
+
+            @Override
+            public int size() {
+                return size;
+            }
+        };
+    }
+
+    /** The rows whose names begin so. */
+    List<V> startingWith(String prefix) {
+        List<V> found = new ArrayList<>();
+        for (Block<V> block : blocks.subList(blockOf(prefix), blocks.size())) {
+            for (int place = 0; place < block.names.size(); place++) {
+                String name = block.names.get(place);
+                if (name.startsWith(prefix)) {
+                    found.add(block.rows.get(place));
+                } else if (name.compareTo(prefix) > 0) {
+                    return found;
+                }
+            }
+        }
+        return found;
+    }
+
+    /** A name that is given no row is removed. */
+    SortedRows<V> with(Map<String, @Nullable V> edits) {
+        if (edits.isEmpty()) {
+            return this;
+        }
+        List<String> names = edits.keySet().stream().sorted().toList();
+        List<Block<V>> old = blocks.isEmpty() ? List.of(new Block<>(List.of(), List.of())) : blocks;
+        List<Block<V>> next = new ArrayList<>(old.size() + 1);
+        int newSize = size;
+        int copied = 0;
+        for (int from = 0; from < names.size(); ) {
+            int index = blockOf(names.get(from));
+            int to = from + 1;
+            while (to < names.size()
+                    && (index + 1 == old.size() || names.get(to).compareTo(firstIn(index + 1)) < 0)) {
+                to++;
+            }
+            next.addAll(old.subList(copied, index));
+            Block<V> edited = edited(old.get(index), names.subList(from, to), edits);
+            newSize += edited.names.size() - old.get(index).names.size();
+            append(next, edited);
+            copied = index + 1;
+            from = to;
+        }
+        next.addAll(old.subList(copied, old.size()));
+        return new SortedRows<>(next, newSize);
+    }
+
+    /** The names whose rows differ from the other map's, or which only one of the two has, in order. */
+    @SuppressWarnings("ReferenceEquality") // A shared block need not be read.
+    List<String> differences(SortedRows<V> other) {
+        Map<String, V> unmatched = new HashMap<>();
+        List<Block<V>> own = new ArrayList<>();
+        for (int here = 0, there = 0; this != other && (here < blocks.size() || there < other.blocks.size()); ) {
+            if (here < blocks.size() && there < other.blocks.size() && blocks.get(here) == other.blocks.get(there)) {
+                here++;
+                there++;
+            } else if (there == other.blocks.size()
+                    || (here < blocks.size() && firstIn(here).compareTo(other.firstIn(there)) <= 0)) {
+                own.add(blocks.get(here++));
+            } else {
+                Block<V> block = other.blocks.get(there++);
+                for (int place = 0; place < block.names.size(); place++) {
+                    unmatched.put(block.names.get(place), block.rows.get(place));
+                }
+            }
+        }
+        List<String> names = new ArrayList<>();
+        for (Block<V> block : own) {
+            for (int place = 0; place < block.names.size(); place++) {
+                if (!Objects.equals(block.rows.get(place), unmatched.remove(block.names.get(place)))) {
+                    names.add(block.names.get(place));
+                }
+            }
+        }
+        names.addAll(unmatched.keySet());
+        Collections.sort(names);
+        return names;
+    }
+
+    private static <V> Block<V> edited(Block<V> old, List<String> names, Map<String, @Nullable V> edits) {
+        Block<V> block = new Block<>(new ArrayList<>(old.names), new ArrayList<>(old.rows));
+        for (String name : names) {
+            int place = Collections.binarySearch(block.names, name);
+            V row = edits.get(name);
+            if (place >= 0 && row != null) {
+                block.rows.set(place, row);
+            } else if (place >= 0) {
+                block.names.remove(place);
+                block.rows.remove(place);
+            } else if (row != null) {
+                block.names.add(-place - 1, name);
+                block.rows.add(-place - 1, row);
+            }
+        }
+        return block;
+    }
+
+    /** A block that has grown too large is cut into equal parts. */
+    private static <V> void append(List<Block<V>> blocks, Block<V> block) {
+        long rows = block.names.size();
+        long parts = (rows + BLOCK_ROWS_MAX - 1) / BLOCK_ROWS_MAX;
+        for (long part = 0; part < parts; part++) {
+            int from = (int) (rows * part / parts);
+            int to = (int) (rows * (part + 1) / parts);
+            blocks.add(new Block<>(
+                    new ArrayList<>(block.names.subList(from, to)), new ArrayList<>(block.rows.subList(from, to))));
+        }
+    }
+
+    /** The last block that does not begin after the name, or else the first. */
+    private int blockOf(String name) {
+        int low = 0;
+        int high = blocks.size() - 1;
+        while (low < high) {
+            int middle = (low + high + 1) >>> 1;
+            if (firstIn(middle).compareTo(name) <= 0) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private String firstIn(int block) {
+        return blocks.get(block).names.get(0);
+    }
+}

@@ -1,0 +1,172 @@
+package io.crossvenue.core.lead;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.liquidity.CrossedListings;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.ledger.ListingCheck;
+import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Dollars;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks over a shard's contracts every two seconds. It has their orders looked at when they close, logs what
+ * {@link CrossedListings} has found, and alerts when listings stay crossed.
+ */
+final class ContractWatch {
+    private static final long PASS_EVERY_NS = 2_000 * Time.MILLIS;
+    private static final int CONTRACTS_PER_STEP = 25;
+
+    /** News crosses two venues for a moment. A crossing that lasts this long is a mistake, or a venue's fault. */
+    private static final long LASTING_NS = 3_000 * Time.MILLIS;
+
+    /** A closing gets its own timer from this long before, which is longer than a pass and the pause after it. */
+    private static final long CLOSING_AHEAD_MICROS = 10_000_000;
+
+    /** One sheet can get thousands of listings wrong, and their alerts must not push all others out of the list. */
+    private static final int NAMED_MAX = 5;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Time time;
+    private final Map<String, Time.Alarm> closings = new HashMap<>();
+    private Map<String, Episode> episodes = Map.of();
+
+    /** Null until the start. */
+    private @Nullable Desk followed;
+
+    /** A contract's listings have been crossed at every pass since then. */
+    private record Episode(long sinceNs, boolean told) {}
+
+    ContractWatch(Proposals proposals, Liquidity liquidity, Time time) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.time = time;
+    }
+
+    void start() {
+        followed = proposals.ledger().desk();
+        time.after(0, this::pass);
+    }
+
+    /** A closing time that has just been set may be too near to wait for the next pass. */
+    void deskChanged() {
+        if (followed != null) {
+            Desk desk = proposals.ledger().desk();
+            desk.contractsChangedSince(followed).forEach(this::awaitClosing);
+            followed = desk;
+        }
+    }
+
+    private void pass() {
+        time.inSlices(new Pass()::step);
+    }
+
+    private void awaitClosing(String name) {
+        Contract contract = proposals.ledger().desk().contract(name);
+        if (contract == null
+                || contract.closesAtMicros() == 0
+                || liquidity.books(name).isEmpty()) {
+            return;
+        }
+        long leftMicros = contract.closesAtMicros() - time.wallMicros();
+        if (leftMicros <= 0) {
+            Market.wake(liquidity.books(name));
+        } else if (leftMicros < CLOSING_AHEAD_MICROS) {
+            closings.getOrDefault(name, Time.Alarm.NONE).cancel();
+            closings.put(name, time.after(leftMicros * 1_000, () -> {
+                closings.remove(name);
+                awaitClosing(name);
+            }));
+        }
+    }
+
+    private final class Pass {
+        private final Iterator<Contract> contracts =
+                proposals.ledger().desk().contracts().iterator();
+        private final Map<String, Episode> goingOn = new HashMap<>();
+        private final List<String> alerts = new ArrayList<>();
+        private int unnamed;
+
+        boolean step() {
+            List<ListingCheck> checks = new ArrayList<>();
+            for (int taken = 0; taken < CONTRACTS_PER_STEP && contracts.hasNext(); taken++) {
+                String contract = contracts.next().name();
+                if (!liquidity.books(contract).isEmpty()) {
+                    awaitClosing(contract);
+                    compare(contract, checks);
+                }
+            }
+            if (!checks.isEmpty()) {
+                proposals.propose(new ShardCommand.RememberListingChecks(checks));
+            }
+            if (!contracts.hasNext()) {
+                end();
+            }
+            return contracts.hasNext();
+        }
+
+        private void compare(String contract, List<ListingCheck> checks) {
+            CrossedListings.Crossing crossing = liquidity.crossed.widest(contract);
+            boolean lasting = false;
+            if (crossing != null && !liquidity.ended(contract)) {
+                Episode episode = episodes.getOrDefault(contract, new Episode(time.nowNs(), false));
+                lasting = time.nowNs() - episode.sinceNs >= LASTING_NS;
+                goingOn.put(contract, new Episode(episode.sinceNs, lasting));
+                if (!episode.told) {
+                    // A child may rest on a listing that has only now turned out to be crossed.
+                    Market.wake(liquidity.books(contract));
+                }
+                if (lasting && !episode.told) {
+                    tell(contract, crossing);
+                }
+            }
+            Optional.ofNullable(liquidity.crossed.news(contract, lasting)).ifPresent(checks::add);
+        }
+
+        private void tell(String contract, CrossedListings.Crossing crossing) {
+            if (alerts.size() == NAMED_MAX) {
+                unnamed++;
+                return;
+            }
+            String barred = liquidity.books(contract).stream()
+                    .filter(liquidity.crossed::barred)
+                    .map(Book::venue)
+                    .collect(Collectors.joining(" or "));
+            alerts.add(
+                    "the listings of %s stay crossed: %s bids %s while %s offers %s. Check their symbols, and whether one is for the opposite outcome. "
+                                    .formatted(
+                                            contract,
+                                            crossing.bidder().venue(),
+                                            Dollars.priceText(crossing.bid()),
+                                            crossing.offerer().venue(),
+                                            Dollars.priceText(crossing.ask()))
+                            + (barred.isEmpty()
+                                    ? "Orders still go to both"
+                                    : "Its orders do not go to " + barred
+                                            + " until a listing is corrected, or confirmed with 'admin confirm "
+                                            + contract
+                                            + " VENUE'"));
+        }
+
+        private void end() {
+            if (unnamed > 0) {
+                alerts.add("the listings of " + unnamed
+                        + " more contracts stay crossed; 'admin health' shows those that are not used");
+            }
+            alerts.forEach(text -> proposals.propose(new ShardCommand.Alert("router", text)));
+            episodes = goingOn;
+            time.after(PASS_EVERY_NS, ContractWatch.this::pass);
+        }
+    }
+}

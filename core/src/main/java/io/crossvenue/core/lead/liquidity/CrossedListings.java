@@ -1,0 +1,193 @@
+package io.crossvenue.core.lead.liquidity;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.ledger.LastMarket;
+import io.crossvenue.core.ledger.ListingCheck;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.order.Side;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds listings that cannot be of the same market, because one venue bids far more than another asks. Most often one of
+ * them is for the opposite outcome, and the desk has not been told.
+ *
+ * <p>A listing is <b>trusted</b> once it has shown prices in line with the others', or an operator has confirmed it. Until
+ * then it is <b>barred</b> while it is crossed. If that lasts, the pair is logged, and the bar stays wherever the prices go:
+ * opposite outcomes look alike near 0.50.
+ */
+public final class CrossedListings {
+    /** Real venues are not this far apart for longer than news takes to reach them. */
+    private static final int WIDE = 2_000;
+
+    private final Liquidity liquidity;
+    private final Proposals proposals;
+
+    /** By book number. It spares the planner every look-up once a book is trusted. */
+    private @Nullable Book[] trusted = new Book[0];
+
+    /** One book bids far more than another asks. */
+    public record Crossing(Book bidder, int bid, Book offerer, int ask) {}
+
+    CrossedListings(Liquidity liquidity, Proposals proposals) {
+        this.liquidity = liquidity;
+        this.proposals = proposals;
+    }
+
+    /** Whether no child may go to the book. */
+    public boolean barred(Book book) {
+        if (trusted(book)) {
+            return false;
+        } else if (awaitsOperator(book) || !crossedBy(book).isEmpty()) {
+            return true;
+        } else if (agrees(book)) {
+            trust(book);
+        }
+        return false;
+    }
+
+    /** Whether the bar has been logged, so that only a confirmation or another listing lifts it. */
+    public boolean awaitsOperator(Book book) {
+        List<ListingCheck.Pair> pairs = logged(book.contract()).crossed();
+        return !pairs.isEmpty()
+                && !trusted(book)
+                && stillListed(book.contract(), pairs).anyMatch(pair -> pair.doubted() == mark(book));
+    }
+
+    /** The contract's widest crossing, or null if none is wide. */
+    public @Nullable Crossing widest(String contract) {
+        Crossing widest = null;
+        int highest = 0;
+        Book bidder = null;
+        List<Book> books = liquidity.books(contract);
+        for (Book book : books) {
+            int bid = best(book, Side.BUY);
+            if (bid > highest) {
+                highest = bid;
+                bidder = book;
+            }
+        }
+        for (Book book : books) {
+            int ask = best(book, Side.SELL);
+            if (bidder != null && !book.equals(bidder) && wide(highest, ask) && (widest == null || ask < widest.ask)) {
+                widest = new Crossing(bidder, highest, book, ask);
+            }
+        }
+        return widest;
+    }
+
+    /**
+     * What should now be logged of the contract, or null if the log has it all.
+     *
+     * @param lasting whether its books have been crossed for longer than news would explain
+     */
+    public @Nullable ListingCheck news(String contract, boolean lasting) {
+        ListingCheck logged = logged(contract);
+        Set<ListingCheck.Pair> crossed =
+                new LinkedHashSet<>(stillListed(contract, logged.crossed()).toList());
+        List<Long> agreed = new ArrayList<>();
+        for (Book book : liquidity.books(contract)) {
+            if (barred(book) && lasting) {
+                crossedBy(book).forEach(other -> crossed.add(new ListingCheck.Pair(mark(book), mark(other))));
+            } else if (trusted(book)) {
+                agreed.add(mark(book));
+            }
+        }
+        crossed.removeIf(pair -> agreed.contains(pair.doubted()));
+        ListingCheck now = new ListingCheck(contract, agreed, List.copyOf(crossed));
+        return now.equals(logged) ? null : now;
+    }
+
+    private boolean trusted(Book book) {
+        if (book.number() < trusted.length && book.equals(trusted[book.number()])) {
+            return true;
+        }
+        Contract contract = proposals.ledger().desk().contract(book.contract());
+        List<Long> agreed = logged(book.contract()).agreed();
+        boolean found = (!agreed.isEmpty() && agreed.contains(mark(book)))
+                || (contract != null && contract.confirmed().contains(book.listing()));
+        if (found) {
+            trust(book);
+        }
+        return found;
+    }
+
+    private void trust(Book book) {
+        if (book.number() >= trusted.length) {
+            trusted = Arrays.copyOf(trusted, 2 * book.number() + 1);
+        }
+        trusted[book.number()] = book;
+    }
+
+    private List<Book> crossedBy(Book book) {
+        return widest(book.contract()) == null
+                ? List.of()
+                : witnesses(book).stream()
+                        .filter(other -> wide(best(book, Side.BUY), best(other, Side.SELL))
+                                || wide(best(other, Side.BUY), best(book, Side.SELL)))
+                        .toList();
+    }
+
+    /** For a book that nothing crosses. That proves something only against a firm quote, or if no other venue trades it. */
+    private boolean agrees(Book book) {
+        return quoted(book)
+                && (witnesses(book).stream().anyMatch(this::quoted)
+                        || liquidity.books(book.contract()).stream()
+                                .allMatch(other -> other.equals(book) || other.state() == Book.State.UNLISTED));
+    }
+
+    /** The books to compare with. A trusted quote outweighs the rest, so one wrong listing cannot bar those that follow. */
+    private List<Book> witnesses(Book book) {
+        List<Book> others = liquidity.books(book.contract()).stream()
+                .filter(other -> !other.equals(book))
+                .toList();
+        return others.stream().anyMatch(other -> quoted(other) && trusted(other))
+                ? others.stream().filter(this::trusted).toList()
+                : others;
+    }
+
+    private boolean quoted(Book book) {
+        int bid = best(book, Side.BUY);
+        int ask = best(book, Side.SELL);
+        return bid != 0 && ask != 0 && ask - bid < WIDE;
+    }
+
+    /** Other firms' best price, or 0. A halted venue's prices are frozen, and say nothing of the market. */
+    private int best(Book book, Side maker) {
+        Ladder ladder = book.side(maker);
+        for (int rank = 0; rank < ladder.depth() && !book.feed().halted(); rank++) {
+            if (liquidity.own(book).othersSize(maker, ladder.price(rank), ladder.size(rank)) > 0) {
+                return ladder.price(rank);
+            }
+        }
+        return 0;
+    }
+
+    private static boolean wide(int bid, int ask) {
+        return ask != 0 && bid - ask >= WIDE;
+    }
+
+    /** Correcting either listing of a pair frees the other, which is then judged afresh. */
+    private Stream<ListingCheck.Pair> stillListed(String contract, List<ListingCheck.Pair> pairs) {
+        return pairs.stream().filter(pair -> listed(contract, pair.doubted()) && listed(contract, pair.other()));
+    }
+
+    private boolean listed(String contract, long mark) {
+        return liquidity.books(contract).stream().anyMatch(book -> mark(book) == mark);
+    }
+
+    private ListingCheck logged(String contract) {
+        return proposals.ledger().listingChecks().of(contract);
+    }
+
+    private static long mark(Book book) {
+        return LastMarket.mark(book.listing());
+    }
+}

@@ -1,0 +1,46 @@
+package io.crossvenue.core.ledger;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** The part of a ledger that holds each contract's {@link ListingCheck}. */
+public final class ListingChecks {
+    private final Map<String, ListingCheck> byContract = new LinkedHashMap<>();
+    private final Set<String> crossed = new TreeSet<>();
+
+    ListingChecks(List<ListingCheck> stored) {
+        stored.forEach(this::put);
+    }
+
+    public ListingCheck of(String contract) {
+        ListingCheck check = byContract.get(contract);
+        return check == null ? new ListingCheck(contract, List.of(), List.of()) : check;
+    }
+
+    /** The contracts that have a crossed pair. */
+    public Stream<String> crossed() {
+        return crossed.stream();
+    }
+
+    void put(ListingCheck check) {
+        byContract.put(check.contract(), check);
+        if (check.crossed().isEmpty()) {
+            crossed.remove(check.contract());
+        } else {
+            crossed.add(check.contract());
+        }
+    }
+
+    void forget(String contract) {
+        byContract.remove(contract);
+        crossed.remove(contract);
+    }
+
+    List<ListingCheck> all() {
+        return List.copyOf(byContract.values());
+    }
+}

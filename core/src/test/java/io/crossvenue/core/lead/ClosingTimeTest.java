@@ -1,0 +1,74 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ClosingTimeTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+    private final long order = shard.restOnA();
+
+    @Test
+    void anOrderEndsAtTheClosingTimeUnderALeaderThatDidNotSetIt() {
+        closeIn(30_050);
+        shard.newLeader();
+        shard.a.answers(ChildState.WORKING, 0);
+        shard.waitMillis(30_040);
+        assertThat(shard.order(order).stop()).isNull();
+
+        shard.waitMillis(20);
+
+        assertEnded();
+    }
+
+    @Test
+    void aClosingTimeThatIsMovedCountsFromThen() {
+        closeIn(500);
+        closeIn(900);
+        shard.waitMillis(890);
+        assertThat(shard.order(order).stop()).isNull();
+
+        shard.waitMillis(20);
+
+        assertEnded();
+    }
+
+    @Test
+    void anotherVenuesResultEndsItBeforeTheDeskHasHeard() {
+        shard.market.feed("B").resolve(0, 10_000);
+        shard.waitMillis(1);
+
+        assertEnded();
+    }
+
+    @Test
+    void soDoesAnOperatorsResultForAnotherVenue() {
+        shard.change(new DeskChange.Resolve(List.of(new Payout("C", "B", 0, false, 0))));
+        shard.waitMillis(1);
+
+        assertEnded();
+    }
+
+    private void closeIn(long millis) {
+        Contract closing = shard.ledger.desk().contract("C").closingAt(shard.time.wallMicros() + 1_000 * millis);
+        shard.change(new DeskChange.PutContracts(List.of(closing)));
+    }
+
+    private void assertEnded() {
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        assertThat(shard.order(order).status()).isEqualTo(Status.EXPIRED);
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.CONTRACT_CLOSED);
+        assertThatThrownBy(() -> shard.buy(TimeInForce.IOC)).hasMessageContaining("contract C is closed");
+    }
+}

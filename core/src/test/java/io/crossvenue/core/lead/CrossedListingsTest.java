@@ -1,0 +1,146 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.ListingState;
+import io.crossvenue.core.plan.Quote;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CrossedListingsTest {
+    private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 8_300, TimeInForce.IOC, 0);
+    private static final Listing ON_A = new Listing("A", "C.A", Outcome.YES);
+    private static final Listing ON_B = new Listing("B", "C", Outcome.YES);
+
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @Test
+    void aNewListingThatCrossesAnOlderOneGetsNotEvenTheFirstOrder() {
+        addBAfterA();
+        quote(shard.b, 1_900, 2_100);
+
+        shard.submit(BUY);
+
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(100_00);
+        assertThat(shard.b.orders).isEmpty();
+    }
+
+    @Test
+    void itStaysUnusedWhereverThePricesGoAndWhoeverLeadsUntilItIsConfirmed() {
+        addBAfterA();
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(7_000);
+        assertThat(shard.ledger.alerts())
+                .singleElement()
+                .extracting(Note::text)
+                .asString()
+                .contains("listings of C stay crossed: A bids 0.79 while B offers 0.21", "do not go to B until");
+        shard.b.asks(2_100, 0);
+        quote(shard.b, 7_800, 8_000);
+        shard.newLeader();
+        assertThat(shard.leader.crossedListings())
+                .extracting(ListingState::venue)
+                .containsExactly("B");
+        assertThat(quotedVenues()).containsExactly("A");
+
+        save(shard.ledger.desk().contract("C").confirming(ON_B));
+
+        assertThat(quotedVenues()).containsExactly("B");
+        assertThat(shard.leader.crossedListings()).isEmpty();
+    }
+
+    @Test
+    void twoThatWereAddedTogetherAreBothUnusedUntilOneIsCorrected() {
+        quote(shard.a, 7_900, 8_100);
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(7_000);
+        assertThatThrownBy(() -> shard.submit(BUY)).hasMessageContaining("crossed since they were added");
+
+        save(new Contract("C", "", List.of(ON_A, new Listing("B", "C", Outcome.NO))));
+
+        assertThat(quotedVenues()).containsExactly("A");
+    }
+
+    @Test
+    void newsThatCrossesNewListingsForAMomentLeavesNoTrace() {
+        quote(shard.a, 7_900, 8_100);
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(2_500);
+        shard.b.asks(2_100, 0);
+        quote(shard.b, 7_800, 8_000);
+        shard.waitMillis(10_000);
+
+        assertThat(shard.ledger.alerts()).isEmpty();
+        assertThat(quotedVenues()).containsExactly("B");
+    }
+
+    @Test
+    void listingsThatOnceAgreedRaiseAnAlertAndGoOnTradingAfterARestart() {
+        quote(shard.a, 1_900, 2_100);
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(2_500);
+        shard.restartOnEmptyBooks();
+        quote(shard.a, 7_900, 8_100);
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(20_000);
+
+        assertThat(shard.ledger.alerts())
+                .singleElement()
+                .extracting(Note::text)
+                .asString()
+                .contains("still go to both");
+        assertThat(quotedVenues()).containsExactly("B");
+    }
+
+    @Test
+    void aChildThatRestedBeforeThereWerePricesComesBack() {
+        shard.a.shows(true, 4_000, 10);
+        shard.submit(new Terms(Side.BUY, Outcome.YES, 100_00, 1_000, TimeInForce.GTC, 0));
+        ScriptedVenue restedOn = shard.a.orders.isEmpty() ? shard.b : shard.a;
+        restedOn.reports(ChildState.WORKING, 0);
+
+        quote(shard.a, 7_900, 8_100);
+        quote(shard.b, 1_900, 2_100);
+        shard.waitMillis(2_500);
+
+        assertThat(restedOn.cancels).isNotEmpty();
+    }
+
+    /** A trades alone, at 0.80. Then B is listed, with a book that is still empty. */
+    private void addBAfterA() {
+        save(new Contract("C", "", List.of(ON_A)));
+        shard.market.feed("B").broke();
+        quote(shard.a, 7_900, 8_100);
+        shard.waitMillis(2_500);
+        save(new Contract("C", "", List.of(ON_A, ON_B)));
+        shard.market.feed("B").reset(0, Book.State.OPEN);
+    }
+
+    private void save(Contract contract) {
+        shard.change(new DeskChange.PutContracts(List.of(contract)));
+        shard.market.follow(shard.ledger.desk());
+    }
+
+    private List<String> quotedVenues() {
+        return shard.leader.quote("C", BUY).legs().stream()
+                .map(Quote.Leg::venue)
+                .toList();
+    }
+
+    private static void quote(ScriptedVenue venue, int bid, int ask) {
+        venue.shows(true, bid, 1_000);
+        venue.asks(ask, 1_000);
+    }
+}

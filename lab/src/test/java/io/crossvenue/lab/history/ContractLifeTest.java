@@ -1,0 +1,182 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.router.front.Front;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ContractLifeTest {
+    private static final long RETENTION_MILLIS = 20_000;
+    private static final Contract SUCCESSOR =
+            new Contract("C0", "", List.of(new Listing("alder", "NEXT", Outcome.YES)));
+    private static final DeskChange RESOLVE = new DeskChange.Resolve(List.of(new Payout("C0", "", 10_000, false, 0)));
+
+    private final Routers routers = Routers.keepingOrdersFor(1, RETENTION_MILLIS);
+
+    @Test
+    void anAdjustmentCountsOnceTowardsTheLimitThroughRetentionAndARestartOfAll() {
+        change(new DeskChange.SetLimits("ann", new Limits(0, 0, 0, 1_000, 0, 0)));
+        routers.trade("known", 200);
+        change(adjust("lost", 700));
+        routers.leader().host.kill();
+        change(adjust("lost", 700));
+        routers.runFor(2 * RETENTION_MILLIS);
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+
+        assertThat(refusal(front -> front.submit(Routers.key("over"), Routers.buy(101))))
+                .contains("could reach 1001");
+        assertThat(routers.trade("within", 100).filled()).isEqualTo(100_00);
+        assertThat(refusal(front -> front.change("ops", adjust("lost", 600)))).contains("other terms");
+    }
+
+    @Test
+    void aNameStaysWithItsMarketWhileAnyoneHoldsIt() {
+        routers.trade("bought", 250);
+        assertThat(refusal(front -> front.checkListings(List.of(SUCCESSOR)))).contains("ann holds 250 in C0");
+        routers.runFor(2 * RETENTION_MILLIS);
+        assertThat(refusal(front -> front.checkListings(List.of(SUCCESSOR)))).contains("ann holds 250 in C0");
+
+        change(adjust("out", -250));
+
+        routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
+    }
+
+    @Test
+    void aContractRetiresOnlyWithNoOpenOrderAndNoUnpaidPosition() {
+        routers.trade("bought", 250);
+        Order resting = routers.rest("resting");
+        assertThat(refusal(front -> front.checkRetirement("C0"))).contains("order " + resting.id() + " is open");
+        routers.cancel("resting");
+        assertThat(refusal(front -> front.checkRetirement("C0"))).contains("ann holds 250");
+
+        change(RESOLVE);
+
+        routers.ask(front -> front.checkRetirement("C0"));
+    }
+
+    @Test
+    void aRepeatAndALateBustAreRecognisedAfterItHasRetired() {
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 0.2));
+        Order bought = routers.trade("bought", 250);
+        change(RESOLVE);
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        assertThat(routers.order("bought").corrections()).isEmpty();
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        assertThat(routers.ask(front -> front.submit(Routers.key("bought"), Routers.buy(250)))
+                        .order()
+                        .id())
+                .isEqualTo(bought.id());
+        assertThat(refusal(front -> front.submit(Routers.key("new"), Routers.buy(1))))
+                .contains("C0 has retired");
+
+        routers.await(() -> routers.order("bought").netFilled() == 0);
+    }
+
+    @Test
+    void aResolvedContractRetiresByItselfAndItsNameReturnsOnceItsOrdersHaveGone() {
+        routers.rest("resting");
+        change(RESOLVE);
+        routers.await(() -> routers.order("resting").isFinal());
+        routers.leader().host.kill();
+        routers.runFor(RETENTION_MILLIS - 2_000);
+        assertThat(desk().contract("C0")).isNotNull();
+
+        routers.await(() -> desk().contract("C0") == null);
+        routers.runFor(RETENTION_MILLIS - 2_000);
+        assertThat(refusal(front -> front.change("ops", listAgain()))).contains("cannot return");
+        routers.await(() -> desk().ends().retired("C0") == null);
+
+        routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
+        change(listAgain());
+        routers.runFor(500);
+        assertThat(routers.trade("resting", 5).filled()).isEqualTo(5_00);
+    }
+
+    @Test
+    void aNameThatWasHeldAtItsEndIsNotGivenToAnotherMarket() {
+        routers.trade("bought", 250);
+        change(RESOLVE);
+        routers.runFor(3 * RETENTION_MILLIS);
+        assertThat(desk().contracts()).isEmpty();
+        assertThat(desk().ends().retired()).isEmpty();
+
+        assertThat(refusal(front -> front.checkListings(List.of(SUCCESSOR)))).contains("ann holds 250 in C0");
+    }
+
+    @Test
+    void aVenuesResultReachesTheDeskFromAnotherShardAndNeverUndoesAnOperatorsCorrection() {
+        Routers two = Routers.withBirch(2, 2);
+        String name = Stream.of("C0", Routers.onAnotherShard(2))
+                .filter(each -> OrderIds.shardOfContract(each, 2) == 1)
+                .findFirst()
+                .orElseThrow();
+        two.ask(front -> front.change(
+                "ops",
+                new DeskChange.PutContracts(
+                        List.of(new Contract(name, "", List.of(new Listing("birch", name, Outcome.NO)))))));
+        Supplier<Resolution> saved = () -> two.ask(Front::confirmDesk).ends().resolution(name);
+
+        two.birch.loop().execute(() -> two.birch.play(new VenueEvent.Resolve(name, BigDecimal.ONE)));
+        two.leader().host.kill();
+        two.await(() -> !saved.get().isEmpty());
+        assertThat(saved.get().on("birch").price()).isZero();
+
+        two.ask(front ->
+                front.change("ops", new DeskChange.Resolve(List.of(new Payout(name, "birch", 5_000, false, 0)))));
+        two.birch.loop().execute(() -> two.birch.play(new VenueEvent.Resolve(name, BigDecimal.ZERO)));
+        two.await(() -> saved.get().reportedBy("birch").price() == 10_000);
+        int revision = two.ask(Front::confirmDesk).revision();
+        two.birch.loop().execute(() -> two.birch.play(new VenueEvent.FeedGap()));
+        two.runFor(3_000);
+
+        assertThat(saved.get().on("birch").price()).isEqualTo(5_000);
+        assertThat(two.ask(Front::confirmDesk).revision()).isEqualTo(revision);
+        assertThat(two.ask(front -> front.health(1)).alerts())
+                .anyMatch(alert -> alert.text().contains(name + " pays 1.00 on birch"));
+    }
+
+    private static DeskChange listAgain() {
+        return new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of())));
+    }
+
+    private static DeskChange adjust(String id, long size) {
+        return new DeskChange.Adjust(
+                List.of(new Adjustment(id, "ann", "C0", "alder", Sizes.of(size), 5_000, 0, "", "ops", 0)));
+    }
+
+    private void change(DeskChange change) {
+        routers.ask(front -> front.change("ops", change));
+    }
+
+    private Desk desk() {
+        return routers.ask(Front::confirmDesk);
+    }
+
+    private String refusal(Function<Front, CompletableFuture<?>> call) {
+        return routers.ask(front -> call.apply(front).handle((answer, failure) -> String.valueOf(failure)));
+    }
+}
