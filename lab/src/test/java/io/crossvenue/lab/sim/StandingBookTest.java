@@ -98,7 +98,7 @@ class StandingBookTest {
         assertThatThrownBy(() -> Runs.campaign(STANDING, "standing.lifeSec=0"))
                 .hasMessageContaining("standing.lifeSec");
         assertThatThrownBy(() -> Runs.campaign("limits={position: -1}"))
-                .hasMessageContaining("limits are wrong: a limit must not be negative");
+                .hasMessageContaining("limits are wrong: position must be a number above 0");
         assertThatThrownBy(() -> Runs.campaign("readers={lists: 1}")).hasMessageContaining("unknown key readers.lists");
     }
 
