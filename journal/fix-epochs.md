@@ -59,7 +59,12 @@ Tombstones had done two more jobs than we knew. Epochs stop calls, and a replay 
 | A crash between the two copies lost that (seed 4465). We had seen the window, and wrongly judged it too narrow to matter. | The checkpoint stays before the first until the whole replay is answered. |
 | A cancel got reason 1 for the name of an unanswered replacement, which a replay then applied (seeds 1548 and 1984). | A name that was only traced through another request gets reason 0, which promises nothing. |
 
-Two more came from reading, and are in `UnknownNameTest`. A Logon with a cursor skips its gap, so those numbers now count as refused. A cancel that was told "unknown" is saved by its number, since its SendingTime may equal that of the order which followed.
+Three more came from reading, and are in `UnknownNameTest`.
+
+- A Logon with a cursor skips its gap, so those numbers now count as refused.
+- A cancel that was told "unknown" is saved by its number, since its SendingTime may equal that of the order which followed.
+- While shard 0 is down, a replacement that a risk limit refused lets later ones pass. After a crash only its SendingTime kept its replay from undoing them, so its order now spends its ClOrdID.
+  Holding the later ones back would have stopped a trader from cutting the order's size. The random test did not reach this in 1,000 seeds.
 
 ## What stays
 

@@ -98,6 +98,7 @@ final class LedgerFront implements Front {
     String lostId = "";
 
     boolean amendmentsTooFast;
+    boolean amendmentsOverLimit;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
 
@@ -448,6 +449,13 @@ final class LedgerFront implements Front {
                 }
                 apply(new SessionCommand.RaiseEpoch(timing.epoch()));
                 lastWord.checkAmendment(order);
+                if (amendmentsOverLimit) {
+                    Refusal refusal = new Refusal(Refusal.Kind.NOT_ALLOWED, "over the limit");
+                    if (lastWord.bindsEveryCopy(refusal)) {
+                        apply(new OrderEdit.SpendAmendId(order.number(), amendment.id()));
+                    }
+                    throw refusal;
+                }
             }
             boolean changed = apply(new Command.Amend(order.number(), amendment, CHECKED, "", lastWord.date()));
             return new Accepted(find(viewer, ref), changed);

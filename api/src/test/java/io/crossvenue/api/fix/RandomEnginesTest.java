@@ -32,16 +32,19 @@ class RandomEnginesTest {
                 new RandomEngine(bench, random.split(), "one", "RAIN"),
                 new RandomEngine(bench, random.split(), "two", random.nextBoolean() ? "RAIN" : "SNOW"));
         cluster.faults = random.split();
+        SplittableRandom limits = new SplittableRandom(-seed);
         for (int step = 0; step < STEPS; step++) {
             engines.get(random.nextInt(2)).step();
             cluster.sessionsDown = random.nextInt(100) < (cluster.sessionsDown ? 80 : 1);
             cluster.amendmentsTooFast = random.nextInt(100) < (cluster.amendmentsTooFast ? 70 : 2);
+            cluster.amendmentsOverLimit = limits.nextInt(8) == 0;
             bench.world.runFor(Duration.ofMillis(random.nextInt(3) > 0 ? random.nextInt(3) : random.nextInt(300)));
         }
 
         cluster.faults = null;
         cluster.sessionsDown = false;
         cluster.amendmentsTooFast = false;
+        cluster.amendmentsOverLimit = false;
         bench.pass(5); // A port that has failed a Logon stays shut for a while.
         engines.forEach(RandomEngine::recover);
         bench.pass(10);

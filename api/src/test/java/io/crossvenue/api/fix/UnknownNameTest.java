@@ -163,6 +163,44 @@ class UnknownNameTest extends OneOrderFixture {
         assertThat(cluster.all()).isEmpty();
     }
 
+    @Test
+    void aReplacementWhoseRefusalWasNeverSavedUndoesNoLaterOneFromAClockThatWasSetBack() {
+        alice = bench.connect("alice");
+        alice.answersTestRequests = false;
+        alice.send("A", LOGON);
+        alice.send("D", "11=a|" + BUY_100);
+        cluster.sessionsDown = true;
+        cluster.amendmentsOverLimit = true;
+        String sent = alice.time(0);
+        long number = alice.nextOut;
+        alice.send("G", replace("g1", "41=a", 500));
+        cluster.amendmentsOverLimit = false;
+        alice.clockOffsetSec = -1;
+        alice.send("G", replace("g2", "41=a", 10));
+        bench.pass(1);
+        alice.hangUp();
+        cluster.sessionsDown = false;
+
+        logOnAgain(LOGON);
+        replay(number, "G", sent, replace("g1", "41=a", 500));
+
+        assertThat(alice.heard(35, 11)).endsWith("35=9 11=g1");
+        assertThat(size()).isEqualTo(10_00);
+    }
+
+    @Test
+    void cancelsThatSucceedDoNotMakeANameDoubtful() {
+        for (int n = 0; n <= OrderNames.REFUSED_MAX; n++) {
+            alice.queue("D", "11=o" + n + "|" + BUY_100);
+            ask("F", "o" + n);
+        }
+        alice.take();
+
+        ask("H", "other");
+
+        assertThat(alice.heard(39)).containsExactly("39=8");
+    }
+
     private void ask(String type, String name) {
         alice.send(
                 type,
@@ -175,7 +213,9 @@ class UnknownNameTest extends OneOrderFixture {
 
     private void logOnAgain(String logon) {
         long next = alice.nextOut;
+        long clockOffsetSec = alice.clockOffsetSec;
         alice = bench.connect("alice");
+        alice.clockOffsetSec = clockOffsetSec;
         alice.answersTestRequests = false;
         alice.nextOut = next;
         alice.send("A", logon);

@@ -88,6 +88,16 @@ public record LastWord(Timing timing, long nowMicros) {
         return usual == Saved.EARLIER && close && !oneConnection ? Saved.PERHAPS_LATER : usual;
     }
 
+    /**
+     * Whether the log must hold this refusal of an amendment, since a copy could fare better with a new date or when there is
+     * room again. A FIX replay brings such a copy if the refusal could not be saved with its session, perhaps after later ones.
+     */
+    public boolean bindsEveryCopy(Refusal refusal) {
+        return refusal.kind() == Kind.OVERTAKEN
+                || refusal.kind() == Kind.CONFLICT
+                || (refusal.kind() == Kind.NOT_ALLOWED && timing.epoch() != null);
+    }
+
     /** For what keeps no dates of its own, but is known to have changed at about this time. It gives way only if it was held up. */
     public void checkUnchangedSince(long changedMicros, String what) {
         if (nowMicros - timing.date().earliestMicros() > HELD_MICROS) {

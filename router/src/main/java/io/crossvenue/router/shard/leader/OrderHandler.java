@@ -237,7 +237,7 @@ public final class OrderHandler {
                     amendment.applyTo(order.terms()).checked(); // Which limits are valid depends on the side.
                     LastWord lastWord = context.lastWord(caller);
                     raiseEpoch(caller);
-                    keepingRefusal(order, amendment, () -> {
+                    keepingRefusal(order, amendment, lastWord, () -> {
                         lastWord.checkAmendment(order);
                         requireLogKeepsUp();
                         budget.checkAmendment(ahead().orders(), order);
@@ -249,12 +249,11 @@ public final class OrderHandler {
                 }));
     }
 
-    /** A 409 speaks for every copy. One may come with a new date or when there is room again, so the log must hold the refusal. */
-    private void keepingRefusal(Order order, Amendment amendment, Runnable amend) {
+    private void keepingRefusal(Order order, Amendment amendment, LastWord lastWord, Runnable amend) {
         try {
             amend.run();
         } catch (Refusal refusal) {
-            if (refusal.kind() == Kind.OVERTAKEN || refusal.kind() == Kind.CONFLICT) {
+            if (lastWord.bindsEveryCopy(refusal)) {
                 term.leader.propose(new OrderEdit.SpendAmendId(order.number(), amendment.id()));
             }
             throw refusal;
