@@ -16,7 +16,7 @@ A cancel that is repeated or held up spares later orders, even on a shard that n
 | The same, plus the 30 s that a submit may wait | It cancels 30 s of later orders. |
 | Each order keeps the time at which it was decided | Chosen. It is stored as a difference from the time of entry, behind a new flag. |
 
-The cancel is one log entry for each shard. It adds a sweep to those of the kill switches, so it has their pace, their nearest-first search and their survival of a failover, and it leaves a bar for 60 s.
+The cancel is one log entry for each shard. It adds a sweep to those of the kill switches, so it has their pace, their nearest-first search and their survival of a failover, and it leaves a bar for five minutes.
 The bar keeps earlier submits out, and recognises a repeat by its source: the `Crossvenue-Decided` value, or the connection and the place on it.
 
 Dates err, so each doubt is settled towards cancelling. An order that is in the ledger is spared only if it was decided over 150 ms after the cancel. A submit is barred even if it is dated up to 10 ms after it.
@@ -42,6 +42,13 @@ Three routers with two shards, six venues and the client shared three cores of a
 | 60,000 resting orders in 200 contracts | 202 after 26 ms, and none left after 14.7 s |
 | The same, with shard 0's leader killed while 50,563 rested | None left after 13.7 s |
 | 1,500 times: cancel a contract's orders, then submit at the next router | No submit was refused. The cancel's answer took 21.5 ms at the median, against 12.1 ms in the first version. |
+
+## Over FIX
+
+A FIX order was dated afresh at each attempt, so one that was being retried would have passed any bar. It now keeps the date of its message, and a connection's orders and mass cancels are ordered by their places on it.
+So a mass cancel waits for no earlier request, and no later order waits for it. Making later orders wait was the other option, but one shard with no leader would then have stopped the session's trading on all.
+
+A copy on another connection has another source, so the bar also keeps a fingerprint of the SenderCompID, the ClOrdID and the TransactTime. It counts only if one of the two says that it is resent, since an engine that reuses a ClOrdID must still have its orders cancelled.
 
 ## By the trader's own id
 

@@ -75,6 +75,9 @@ public final class Tag {
     public static final int CXL_REJ_RESPONSE_TO = 434;
     public static final int TRADE_REPORT_TRANS_TYPE = 487;
     public static final int SECONDARY_EXEC_ID = 527;
+    public static final int MASS_CANCEL_REQUEST_TYPE = 530;
+    public static final int MASS_CANCEL_RESPONSE = 531;
+    public static final int MASS_CANCEL_REJECT_REASON = 532;
     public static final int NO_SIDES = 552;
     public static final int USERNAME = 553;
     public static final int PASSWORD = 554;
@@ -132,6 +135,9 @@ public final class Tag {
 
     /** User-defined, from traders: for how many milliseconds an immediate order is worked. */
     public static final int WORK_FOR_MS = 20100;
+
+    /** Our own, in a Logon. */
+    public static final int LEASE_TTL_MS = 20101;
 
     private Tag() {}
 }

@@ -2,21 +2,15 @@ package io.crossvenue.labcli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.api.http.TimingHeaders;
 import io.crossvenue.client.ApiClient;
-import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.lab.cluster.ClusterInfo;
-import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -46,7 +40,7 @@ class BotCallsTest {
         assertThat(terminal.ok("cancel --all --account a --side buy --as T0")).contains("is saved");
 
         awaitGone(bids);
-        assertThat(restingOrders()).containsAll(colleagues).contains(named);
+        assertThat(CLUSTER.restingOrders()).containsAll(colleagues).contains(named);
         CLUSTER.restart(killed);
         assertThat(submit("{'clientOrderId':'unsent'", null)).isEqualTo("409 id-cancelled");
         assertThat(submit("{'clientOrderId':'late','account':'a'", early)).isEqualTo("409 overtaken");
@@ -73,7 +67,7 @@ class BotCallsTest {
             CLUSTER.kill(killed);
 
             awaitGone(List.of(abandoned));
-            assertThat(restingOrders()).containsAll(quotes);
+            assertThat(CLUSTER.restingOrders()).containsAll(quotes);
         } finally {
             bot.interrupt();
             bot.join();
@@ -96,7 +90,7 @@ class BotCallsTest {
         String id = terminal.json("buy " + contract + " 10 0.20 --tif gtc " + options)
                 .path("orderId")
                 .asText();
-        while (!restingOrders().contains(id)) {
+        while (!CLUSTER.restingOrders().contains(id)) {
             Thread.sleep(20);
         }
         return id;
@@ -104,25 +98,9 @@ class BotCallsTest {
 
     /** The test's timeout ends the wait. */
     private static void awaitGone(List<String> orders) throws Exception {
-        while (!Collections.disjoint(restingOrders(), orders)) {
+        while (!Collections.disjoint(CLUSTER.restingOrders(), orders)) {
             Thread.sleep(20);
         }
-    }
-
-    /** The orders that have a child in a venue's book. */
-    private static List<String> restingOrders() throws IOException {
-        Set<String> children = new HashSet<>();
-        for (ClusterInfo.Venue venue : CLUSTER.info().venues()) {
-            for (String line : CLUSTER.record(venue.name())) {
-                JsonNode event = line.endsWith("}") ? ApiClient.JSON.readTree(line) : ApiClient.JSON.missingNode();
-                switch (event.path("event").asText()) {
-                    case "rest" -> children.add(event.path("id").asText());
-                    case "done" -> children.remove(event.path("id").asText());
-                    default -> {}
-                }
-            }
-        }
-        return children.stream().map(OrderIds::parentOf).toList();
     }
 
     /** T0's bid in C1. Gives the answer's status and code. */

@@ -1,6 +1,8 @@
 package io.crossvenue.labcli;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.cluster.ClusterInfo;
 import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.cluster.Jvms;
@@ -11,8 +13,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.AfterAllCallback;
@@ -138,6 +142,33 @@ public final class TestCluster implements BeforeAllCallback, AfterAllCallback {
     public List<String> record(String venue) {
         try {
             return Files.readAllLines(Path.of(venue(venue).record()));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The orders that have a child in a book, by the venues' own records. */
+    public List<String> restingOrders() {
+        Set<String> children = new HashSet<>();
+        for (ClusterInfo.Venue venue : info().venues()) {
+            // The last line may be half written.
+            for (JsonNode event : record(venue.name()).stream()
+                    .filter(line -> line.endsWith("}"))
+                    .map(TestCluster::json)
+                    .toList()) {
+                switch (event.path("event").asText()) {
+                    case "rest" -> children.add(event.path("id").asText());
+                    case "done" -> children.remove(event.path("id").asText());
+                    default -> {}
+                }
+            }
+        }
+        return children.stream().map(OrderIds::parentOf).toList();
+    }
+
+    private static JsonNode json(String line) {
+        try {
+            return ApiClient.JSON.readTree(line);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

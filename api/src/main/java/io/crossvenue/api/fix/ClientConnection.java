@@ -9,6 +9,7 @@ import io.crossvenue.api.fix.session.SessionApplication;
 import io.crossvenue.api.fix.session.SessionClock;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Host;
@@ -40,6 +41,7 @@ final class ClientConnection implements SessionApplication {
 
     private @Nullable Checkpoints checkpoints;
     private @Nullable TradingSession trading;
+    private @Nullable SessionLease lease;
 
     ClientConnection(
             Host host, FixConnections connections, ConnectionCounts counts, long id, Consumer<ClientConnection> left) {
@@ -82,10 +84,14 @@ final class ClientConnection implements SessionApplication {
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
+        Lease asked = logon.lease();
+        lease = asked == null ? null : new SessionLease(tasks, front, asked);
+        heard(); // An engine that cannot log on yet is alive all the same.
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {
                     if (failure == null) {
                         start = nextExpected -> startTrading(known, logon, opened, nextExpected);
+
                         session.accept(logon);
                     } else {
                         connections.logonFailedForTheCluster();
@@ -102,7 +108,7 @@ final class ClientConnection implements SessionApplication {
 
     private long startTrading(Trader known, Logon logon, Front.OpenedSession opened, long nextExpected) {
         Checkpoints resumed = new Checkpoints(tasks, connections.saver, opened.was(), id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon.cursor(), id, opened.epoch(), connections);
+        trading = new TradingSession(tasks, front, known, resumed, logon, id, opened.epoch(), connections);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
@@ -137,6 +143,13 @@ final class ClientConnection implements SessionApplication {
     public void logonRefused(String why) {
         host.count(FixEvent.LOGON_REFUSED);
         LOG.debug("A FIX logon was refused: {}", why);
+    }
+
+    @Override
+    public void heard() {
+        if (lease != null) {
+            lease.heard();
+        }
     }
 
     @Override

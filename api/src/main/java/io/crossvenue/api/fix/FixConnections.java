@@ -14,6 +14,7 @@ final class FixConnections implements CutOff.Listener {
     final ApiThread apiThread;
     final SessionSaver saver;
     final LeftCancels leftCancels;
+    final MassCancels massCancels;
     final Set<ClientConnection> clients = new LinkedHashSet<>();
 
     private @Nullable FixPort port;
@@ -23,6 +24,7 @@ final class FixConnections implements CutOff.Listener {
         this.apiThread = apiThread;
         saver = new SessionSaver(apiThread);
         leftCancels = new LeftCancels(host, apiThread.loop());
+        massCancels = new MassCancels(apiThread.front(), apiThread.loop());
     }
 
     void open(FixPort listening) {

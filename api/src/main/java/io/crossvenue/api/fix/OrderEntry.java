@@ -5,10 +5,12 @@ import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.report.ReportedOrders;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.front.Front;
@@ -30,6 +32,7 @@ final class OrderEntry {
     private final OrderKey key;
     private final long token;
     private final FixOrigin message;
+    private final ChangeDate date;
     private final CompletableFuture<Boolean> known = new CompletableFuture<>();
     private final CompletableFuture<Boolean> answered = new CompletableFuture<>();
     private long floodRetryNs = ClusterRequests.RETRY_NS;
@@ -52,6 +55,7 @@ final class OrderEntry {
                 origin.resent() ? 0 : token,
                 origin.staleAtMicros(),
                 origin.address().fields());
+        date = sessionContext.dates().next(origin);
         inDoubt = origin.resent();
     }
 
@@ -82,7 +86,8 @@ final class OrderEntry {
         Terms terms;
         try {
             Terms stated = request.orderFields().terms();
-            terms = stated.with(stated.options().withFix(message));
+            OrderOptions options = stated.options().withFix(message);
+            terms = stated.with(sessionContext.lease().isEmpty() ? options : options.withLease(sessionContext.lease()));
         } catch (Refusal refusal) {
             lookUp(refusal, () -> reject(refusal), () -> rejectMessage(Answers.NOT_ACCEPTED, refusal));
             return;
@@ -126,8 +131,8 @@ final class OrderEntry {
         sessionContext
                 .calls()
                 .call(
-                        () -> epoch.call(
-                                current -> front.submit(key, terms, front.now().in(current))),
+                        () -> epoch.call(current ->
+                                front.submit(key, terms, front.now().dated(date).in(current))),
                         this::accepted,
                         refusal -> {
                             Runnable rejectMessage = () -> refuse(

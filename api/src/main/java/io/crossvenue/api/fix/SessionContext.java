@@ -19,6 +19,7 @@ import java.util.function.Consumer;
  * What a request needs of the session that it came in on.
  *
  * @param trader never an operator: over FIX, everyone sees only their own orders
+ * @param lease of every order that the session enters; empty for none
  */
 record SessionContext(
         Trader trader,
@@ -32,7 +33,9 @@ record SessionContext(
         Checkpoints checkpoints,
         ResentReplacements resent,
         ReplayRefusals replayRefusals,
-        OrderFinder finder) {
+        OrderFinder finder,
+        RequestDates dates,
+        String lease) {
     /** Whether the trader may have been told that this order or replacement is dead. */
     boolean mayHaveRefused(Origin message, OrderKey itsName) {
         return checkpoints.mayHaveRefused(message.sequence()) || replayRefusals.forbids(message, itsName);

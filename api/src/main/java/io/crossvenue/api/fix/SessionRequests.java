@@ -101,7 +101,7 @@ final class SessionRequests {
             sessionContext
                     .answers()
                     .rejectMessage(
-                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, AF or AD");
+                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, q, AF or AD");
         }
     }
 

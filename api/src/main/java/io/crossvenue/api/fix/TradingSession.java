@@ -8,6 +8,7 @@ import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.BadField;
 import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.api.fix.session.Logon;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
@@ -42,6 +43,8 @@ final class TradingSession implements Front.StreamListener {
     private final SessionRequests requests;
     private final LeftCancels leftCancels;
 
+    private final MassCancels massCancels;
+    private final String senderCompId;
     private final SessionContext sessionContext;
     /** The cursor in the Logon, if it had one. */
     private final Cursor claimed;
@@ -51,6 +54,7 @@ final class TradingSession implements Front.StreamListener {
     private boolean readingPaused;
     private boolean live;
     private int openingOrders;
+    private int unansweredMassCancels;
     private long firstDropped = Long.MAX_VALUE;
 
     /** Throws a {@link Refusal} for a cursor that does not fit this cluster. */
@@ -59,14 +63,16 @@ final class TradingSession implements Front.StreamListener {
             Front front,
             Trader trader,
             Checkpoints checkpoints,
-            Cursor claimed,
+            Logon logon,
             long connection,
             SessionEpoch epoch,
             FixConnections connections) {
 
         leftCancels = connections.leftCancels;
         this.tasks = tasks;
-        this.claimed = claimed;
+        massCancels = connections.massCancels;
+        senderCompId = logon.senderCompId();
+        claimed = logon.cursor();
 
         Cursor from = checkpoints.from();
 
@@ -88,7 +94,11 @@ final class TradingSession implements Front.StreamListener {
                 checkpoints,
                 new ResentReplacements(tasks.session().traderClock(), front.clockMicros()),
                 new ReplayRefusals(checkpoints),
-                new OrderFinder(front, viewer, new LogonEpoch(epoch, tasks.session()::end), own));
+                new OrderFinder(front, viewer, new LogonEpoch(epoch, tasks.session()::end), own),
+                new RequestDates(
+                        connections.apiThread.readClock().line(),
+                        tasks.session().traderClock()),
+                logon.lease() == null ? "" : senderCompId);
         requests = new SessionRequests(tasks, sessionContext, connection);
         subscription = front.stream(trader.name(), from, this);
     }
@@ -143,7 +153,7 @@ final class TradingSession implements Front.StreamListener {
 
     /** Whether every request has been answered. */
     boolean idle() {
-        return requests.unfinished() == 0;
+        return requests.unfinished() == 0 && unansweredMassCancels == 0;
     }
 
     void close() {
@@ -160,7 +170,9 @@ final class TradingSession implements Front.StreamListener {
         }
 
         try {
-            if (hasRoomFor(request)) {
+            if (request instanceof ApplicationRequest.CancelAll cancel) {
+                cancelAll(cancel);
+            } else if (hasRoomFor(request)) {
                 requests.start(request);
             } else {
                 refuseAsTooMany(request);
@@ -168,6 +180,16 @@ final class TradingSession implements Front.StreamListener {
         } catch (Refusal impossibleName) {
             refuse(request, impossibleName);
         }
+    }
+
+    /** It waits for no earlier request, since its date keeps out the orders that are still on their way. */
+    private void cancelAll(ApplicationRequest.CancelAll request) {
+        Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
+        unansweredMassCancels++;
+        massCancels.take(sessionContext, senderCompId, request, () -> {
+            unansweredMassCancels--;
+            answered.run();
+        });
     }
 
     /** A cancel or replacement has got a Reject. Its ClOrdID is noted, and so is its order's name, as far as they can be read. */

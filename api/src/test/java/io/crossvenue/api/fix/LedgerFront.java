@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
@@ -425,7 +426,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
         throw new AssertionError("only tests of a cluster cancel all");
     }
 

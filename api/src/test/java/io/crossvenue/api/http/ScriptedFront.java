@@ -3,6 +3,7 @@ package io.crossvenue.api.http;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
@@ -310,7 +311,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
         return CompletableFuture.completedFuture(null);
     }
 

@@ -10,21 +10,33 @@ import java.util.TreeMap;
 
 /** Each trader's recent cancel-alls. They keep out the submits that were decided before them, and let a repeat be recognised. */
 public final class CancelAllBars {
-    /** Twice as long as a submit can wait after its decision and still enter. */
-    public static final long KEPT_MICROS = 60_000_000;
+    /** Longer than a submit can wait after its decision and still enter: 30 s over HTTP, and 2 minutes by a clock as far off over FIX. */
+    public static final long KEPT_MICROS = 300_000_000;
 
     /** For each trader. Past it the older half become one bar on all the trader's orders, so no cancel is refused for room. */
     static final int BARS_MAX = 1_000;
 
     private final Map<String, OfTrader> byTrader = new TreeMap<>();
 
+    /**
+     * What a FIX engine calls its request, by which a copy on another connection is known. It is stored.
+     *
+     * @param resent the engine says that it may have sent it before. Two that do not say so are two requests.
+     */
+    public record RequestName(long fingerprint, boolean resent) {
+        public static final RequestName NONE = new RequestName(0, false);
+
+        boolean isCopyOf(RequestName other) {
+            return fingerprint == other.fingerprint && (resent || other.resent);
+        }
+    }
+
     /** One cancel-all. It is stored. */
-    public record Bar(OrderSelection orders, ChangeDate date) {
+    public record Bar(OrderSelection orders, ChangeDate date, RequestName name) {
         /** The attempts of one request share a source and a place in it, even where their times differ. */
         boolean isRepeatedBy(Bar other) {
-            return date.sharesSourceWith(other.date)
-                    && date.sequence() == other.date.sequence()
-                    && orders.equals(other.orders);
+            boolean samePlace = date.sharesSourceWith(other.date) && date.sequence() == other.date.sequence();
+            return (samePlace || name.isCopyOf(other.name)) && orders.equals(other.orders);
         }
     }
 
@@ -58,7 +70,9 @@ public final class CancelAllBars {
                     .max()
                     .orElseThrow();
             older.clear();
-            bars.add(0, new Bar(OrderSelection.allOf(bar.orders.trader()), ChangeDate.at(throughMicros)));
+            bars.add(
+                    0,
+                    new Bar(OrderSelection.allOf(bar.orders.trader()), ChangeDate.at(throughMicros), RequestName.NONE));
         }
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.order.OrderKey;
@@ -9,10 +10,10 @@ import io.crossvenue.core.order.OrderKey;
 /** The commands by which a trader cancels orders that it does not name by their {@code orderId}. */
 public sealed interface CancelCommand extends Command {
     /** The open orders are stopped in slices, as for a kill switch. A repeat changes nothing. */
-    record CancelAll(MassCancel cancel, ChangeDate date) implements CancelCommand {
+    record CancelAll(MassCancel cancel, ChangeDate date, RequestName name) implements CancelCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            CancelAllBars.Bar bar = new CancelAllBars.Bar(cancel.orders(), date);
+            CancelAllBars.Bar bar = new CancelAllBars.Bar(cancel.orders(), date, name);
             if (ledger.cancels().cancelAlls().has(bar)) {
                 return false;
             }

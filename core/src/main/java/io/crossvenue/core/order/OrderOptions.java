@@ -95,6 +95,11 @@ public record OrderOptions(
                 workForMillis, venues, postOnly, enterByMicros, account, fix, payForSpeed, reduceOnly, name);
     }
 
+    OrderOptions apartFromSession() {
+        return new OrderOptions(
+                workForMillis, venues, postOnly, enterByMicros, account, null, payForSpeed, reduceOnly, "");
+    }
+
     public static void checkPayForSpeed(int price) {
         Refusal.require(price >= 0 && price <= Dollars.ONE, "payForSpeed must be from 0 to 1");
     }

@@ -81,7 +81,10 @@ public record Terms(
 
     /** Whether a submit with the other terms is a repeat of one with these, by whichever interface each came. */
     public boolean sameAs(Terms other) {
-        return with(options.withFix(null)).equals(other.with(other.options.withFix(null)));
+        // Over FIX the lease is the session's, and a repeat may come in a session that has another.
+        boolean overFix = options.fix() != null || other.options.fix() != null;
+        return with(options.apartFromSession()).equals(other.with(other.options.apartFromSession()))
+                && (overFix || options.lease().equals(other.options.lease()));
     }
 
     /** What a trade at a price of this outcome saves against the limit, net of its fee. Below 0 breaks the limit. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -50,8 +51,8 @@ class StandingCancelsTest {
         CancelAllBars bars = cancels.cancelAlls();
         int count = 3 * CancelAllBars.BARS_MAX;
         IntStream.rangeClosed(1, count)
-                .forEach(n -> bars.add(
-                        new CancelAllBars.Bar(new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n))));
+                .forEach(n -> bars.add(new CancelAllBars.Bar(
+                        new OrderSelection("ann", "C" + n, null, "", ""), ChangeDate.at(n), RequestName.NONE)));
 
         assertThat(bars.all()).hasSizeLessThanOrEqualTo(CancelAllBars.BARS_MAX);
         IntStream.rangeClosed(1, count)

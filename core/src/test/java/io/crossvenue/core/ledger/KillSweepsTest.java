@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.ChangeDate;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Desk;
@@ -163,7 +164,7 @@ class KillSweepsTest {
         ledger.apply(new DeskCommand.SliceKills(true), 0);
         submit("ann", 60_000);
         Command cancel = new CancelCommand.CancelAll(
-                new MassCancel(OrderSelection.allOf("ann"), 0, 0), new ChangeDate(5, 5, -5, 0));
+                new MassCancel(OrderSelection.allOf("ann"), 0, 0), new ChangeDate(5, 5, -5, 0), RequestName.NONE);
 
         ledger.apply(cancel, 5);
         ledger.apply(new DeskCommand.SweepKills(8), 5);

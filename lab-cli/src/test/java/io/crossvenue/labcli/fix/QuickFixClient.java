@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import quickfix.ApplicationAdapter;
@@ -32,6 +33,8 @@ final class QuickFixClient extends ApplicationAdapter implements AutoCloseable {
     final List<String> complaints = new CopyOnWriteArrayList<>();
     /** LastQty by ExecID, from execution reports. */
     final Map<String, Integer> fills = new ConcurrentHashMap<>();
+
+    final AtomicInteger logons = new AtomicInteger();
 
     private final SocketInitiator initiator;
 
@@ -135,6 +138,11 @@ final class QuickFixClient extends ApplicationAdapter implements AutoCloseable {
             }
             Thread.sleep(10);
         }
+    }
+
+    @Override
+    public void onLogon(SessionID session) {
+        logons.incrementAndGet();
     }
 
     @Override

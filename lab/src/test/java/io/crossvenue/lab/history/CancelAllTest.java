@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -129,7 +130,7 @@ class CancelAllTest {
         routers.leader();
 
         cancelAllDecidedAt(decided);
-        routers.runFor(70_000);
+        routers.runFor(CancelAllBars.KEPT_MICROS / 1_000 + 10_000);
         cancelAllDecidedAt(decided);
         routers.runFor(1_000);
 

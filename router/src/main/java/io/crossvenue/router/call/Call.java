@@ -1,6 +1,7 @@
 package io.crossvenue.router.call;
 
 import io.crossvenue.core.StoredAs;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
@@ -47,7 +48,7 @@ public sealed interface Call {
     record CancelOrBar(OrderKey key) implements Call, Write {}
 
     /** For each shard that may have such orders. Answered with {@link Notice.Saved}. */
-    record CancelAll(OrderSelection orders) implements Call, Write {}
+    record CancelAll(OrderSelection orders, RequestName name) implements Call, Write {}
 
     /** For every shard. Answered with {@link Notice.Saved}. */
     record RenewLease(Lease lease) implements Call, Write {}

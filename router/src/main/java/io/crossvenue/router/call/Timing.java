@@ -69,6 +69,11 @@ public record Timing(
         return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch);
     }
 
+    /** For a change whose every attempt has this date. It lapses when it would have. */
+    public Timing dated(ChangeDate decided) {
+        return new Timing(decided, lapsesMicros, true, seenRevision, epoch);
+    }
+
     public Timing seeing(int revision) {
         return new Timing(date, lapsesMicros, fixed, revision, epoch);
     }

@@ -3,6 +3,7 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
@@ -171,9 +172,9 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
         List<Integer> asked = orders.contract().isEmpty() ? allShards() : List.of(shardOf(orders.contract()));
-        return saveOn(asked, orders.trader(), new Call.CancelAll(orders), timing)
+        return saveOn(asked, orders.trader(), new Call.CancelAll(orders, name), timing)
                 .outcome();
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
@@ -100,9 +101,13 @@ public interface Front {
 
     /**
      * Completes once each shard that may have such orders has saved the cancel, and fails with {@link PartlySaved} if only
-     * some have. A repeat must have the same timing, and then cancels nothing more.
+     * some have. A repeat must have the same timing or name, and then cancels nothing more.
      */
-    CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing);
+    CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing);
+
+    default CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
+        return cancelAll(orders, RequestName.NONE, timing);
+    }
 
     /**
      * Begins or renews the lease on every shard, and fails as {@link #cancelAll} does. It waits for a quarter of the lease's

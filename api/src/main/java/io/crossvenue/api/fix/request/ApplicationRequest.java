@@ -20,6 +20,7 @@ public sealed interface ApplicationRequest {
                         OrderTarget.read(message, Tag.ORIG_CL_ORD_ID),
                         OrderFields.read(message),
                         message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0);
+            case "q" -> new CancelAll(Origin.of(message, Tag.CL_ORD_ID), MassCancelFields.read(message));
             case "H" ->
                 new Status(
                         Origin.of(message, Tag.CL_ORD_ID),
@@ -64,6 +65,9 @@ public sealed interface ApplicationRequest {
      * @param transactMicros 0 if not stated
      */
     record Replace(Origin origin, OrderTarget target, OrderFields orderFields, long transactMicros) implements Change {}
+
+    /** OrderMassCancelRequest. */
+    record CancelAll(Origin origin, MassCancelFields fields) implements ApplicationRequest {}
 
     /** OrderStatusRequest. */
     record Status(

@@ -12,6 +12,7 @@ import io.crossvenue.fix.Tag;
  * @param resent the trader says that it may have sent this before, perhaps to another router
  * @param replayed the trader's engine has sent it again by number, perhaps long after the trader wanted it
  * @param copiesStaleAtMicros when all that the trader sent before this copy of the message is stale
+ * @param decidedMicros when the trader first sent this request, by its own clock, as far as the message shows
  */
 public record Origin(
         String type,
@@ -21,7 +22,10 @@ public record Origin(
         boolean replayed,
         long staleAtMicros,
         long copiesStaleAtMicros,
+        long decidedMicros,
         ReturnAddress address) {
+
+    private static final long SECOND_MICROS = 1_000_000;
 
     static Origin of(Inbound message, int idTag) {
         return named(message, message.text(idTag));
@@ -42,6 +46,19 @@ public record Origin(
                 message.flag(Tag.POSS_DUP_FLAG),
                 firstSentMicros + Header.AGE_MICROS_MAX,
                 Math.max(firstSentMicros, message.micros(Tag.SENDING_TIME)) + Header.AGE_MICROS_MAX,
+                decidedMicros(message),
                 ReturnAddress.of(message));
+    }
+
+    /** A PossResend has a new SendingTime, so only its TransactTime says where it stands to a cancel of all orders. */
+    private static long decidedMicros(Inbound message) {
+        boolean ordered = message.type().equals("D") || message.type().equals("q");
+        if (!ordered || !message.resent() || message.flag(Tag.POSS_DUP_FLAG) || !message.has(Tag.TRANSACT_TIME)) {
+            return message.firstSentMicros();
+        }
+        long transactMicros = message.micros(Tag.TRANSACT_TIME);
+        // A time in whole seconds may have been cut short, and a cancel that is dated too early spares orders.
+        boolean cutShort = message.type().equals("q") && transactMicros % SECOND_MICROS == 0;
+        return Math.min(message.firstSentMicros(), transactMicros + (cutShort ? SECOND_MICROS : 0));
     }
 }

@@ -196,6 +196,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             if (stage == Stage.CONNECTED) {
                 logon(message);
             } else if (!Header.garbled(message)) {
+                application.heard();
                 arrived(message);
             }
         });

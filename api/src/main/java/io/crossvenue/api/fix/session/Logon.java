@@ -1,8 +1,11 @@
 package io.crossvenue.api.fix.session;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Cursor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a Logon says.
@@ -10,6 +13,7 @@ import io.crossvenue.router.front.Cursor;
  * @param trader the Username, or else the SenderCompID
  * @param reset its ResetSeqNumFlag
  * @param nextExpected its NextExpectedMsgSeqNum, or 0
+ * @param lease null unless it asks for one, which is named after the SenderCompID
  */
 public record Logon(
         String trader,
@@ -19,7 +23,8 @@ public record Logon(
         long sequence,
         boolean reset,
         long nextExpected,
-        int heartbeatSec) {
+        int heartbeatSec,
+        @Nullable Lease lease) {
 
     private static final int HEARTBEAT_SEC_MAX = 120;
 
@@ -33,8 +38,9 @@ public record Logon(
         Refusal.require(logon.number(Tag.ENCRYPT_METHOD) == 0, "EncryptMethod(98) must be 0; use TLS");
         int heartbeatSec = heartbeatSec(logon);
         Refusal.require(logon.has(Tag.PASSWORD), "Password(554) must be the trader's key");
+        String trader = logon.text(logon.has(Tag.USERNAME) ? Tag.USERNAME : Tag.SENDER_COMP_ID);
         return new Logon(
-                logon.text(logon.has(Tag.USERNAME) ? Tag.USERNAME : Tag.SENDER_COMP_ID),
+                trader,
                 logon.text(Tag.SENDER_COMP_ID),
                 logon.text(Tag.PASSWORD),
                 logon.has(Tag.RAW_DATA) ? Cursor.parse(logon.text(Tag.RAW_DATA)) : Cursor.START,
@@ -43,7 +49,19 @@ public record Logon(
                 logon.has(Tag.NEXT_EXPECTED_MSG_SEQ_NUM)
                         ? logon.number(Tag.NEXT_EXPECTED_MSG_SEQ_NUM, 1, SequenceNumbers.SEQUENCE_MAX)
                         : 0,
-                heartbeatSec);
+                heartbeatSec,
+                logon.has(Tag.LEASE_TTL_MS) ? lease(logon, trader, heartbeatSec) : null);
+    }
+
+    private static Lease lease(Inbound logon, String trader, int heartbeatSec) {
+        long ttlMillis = logon.number(Tag.LEASE_TTL_MS, Lease.TTL_MILLIS_MIN, Lease.TTL_MILLIS_MAX);
+        Refusal.require(
+                ttlMillis >= 3_000L * heartbeatSec,
+                "LeaseTtlMs(" + Tag.LEASE_TTL_MS
+                        + ") must be at least three times HeartBtInt(108), or a late heartbeat would cancel your orders");
+        String name = logon.text(Tag.SENDER_COMP_ID);
+        OrderKey.checkId("SenderCompID(49), which names the lease,", name);
+        return new Lease(new Lease.Id(trader, name), (int) ttlMillis);
     }
 
     static int heartbeatSec(Inbound logon) {

@@ -17,6 +17,9 @@ public interface SessionApplication {
      */
     long resume(long nextExpected);
 
+    /** A message of any type has come after the Logon, and has yet to be handled. */
+    void heard();
+
     /** An application message. It may throw {@link BadField}, before it has acted. */
     void message(Inbound message);
 

@@ -38,7 +38,7 @@ public final class CancelAllHandler {
     }
 
     public void addTo(CallHandlers handlers) {
-        handlers.on(Call.CancelAll.class, (caller, call) -> take(caller, call.orders()));
+        handlers.on(Call.CancelAll.class, this::take);
     }
 
     /** A misspelt name must not pass for a cancel that worked. */
@@ -48,12 +48,13 @@ public final class CancelAllHandler {
         }
     }
 
-    private void take(Caller caller, OrderSelection orders) {
+    private void take(Caller caller, Call.CancelAll call) {
+        OrderSelection orders = call.orders();
         if (!orders.contract().isEmpty()) {
             requireKnown(term.leader.ahead().desk(), orders.contract());
         }
         if (hasRoom(orders.trader()) && !waiting.containsKey(orders.trader())) {
-            save(caller, orders);
+            save(caller, call);
             return;
         }
         if (waiting.isEmpty()) {
@@ -63,7 +64,7 @@ public final class CancelAllHandler {
         if (own.size() >= WAITING_MAX) {
             throw new Refusal(RefusalCode.TOO_MANY, WAITING_MAX + " of your cancel-alls already wait for their turn");
         }
-        own.add(() -> save(caller, orders));
+        own.add(() -> save(caller, call));
     }
 
     private void serveWaiting() {
@@ -82,7 +83,7 @@ public final class CancelAllHandler {
         return term.leader.ahead().kills().cancelsOf(trader) < UNDER_WAY_MAX;
     }
 
-    private void save(Caller caller, OrderSelection orders) {
+    private void save(Caller caller, Call.CancelAll call) {
         LastWord lastWord = context.lastWord(caller);
         long nowMicros = lastWord.nowMicros();
         ChangeDate date = lastWord.date().equals(ChangeDate.NONE) ? ChangeDate.at(nowMicros) : lastWord.date();
@@ -92,7 +93,7 @@ public final class CancelAllHandler {
         long doubtMicros = ageMicros < CancelAllBars.KEPT_MICROS / 2 ? LastWord.TOLERANCE_MICROS : 0;
         term.hurry();
         term.leader.propose(new CancelCommand.CancelAll(
-                new MassCancel(orders, date.latestMicros() + doubtMicros, nowMicros), date));
+                new MassCancel(call.orders(), date.latestMicros() + doubtMicros, nowMicros), date, call.name()));
 
         // Whatever the trader sends after the answer is then dated clearly after the cancel, on any router.
         long answerNs = term.nowNs() + (2 * LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;
