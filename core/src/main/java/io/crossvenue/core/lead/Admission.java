@@ -6,6 +6,7 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.gateway.TokenBucket;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Book;

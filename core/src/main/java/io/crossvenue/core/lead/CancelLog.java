@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderEdit;

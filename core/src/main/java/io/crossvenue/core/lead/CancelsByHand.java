@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.History;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Child;

@@ -8,6 +8,8 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.LeaderListener;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.ledger.Command;
@@ -36,7 +38,7 @@ final class ChildReports implements Gateway.Listener {
     private final CorrectionHandler corrections;
     private final CancelLog cancels;
     private final Decisions decisions;
-    private final Leader.Listener listener;
+    private final LeaderListener listener;
 
     ChildReports(
             Proposals proposals,
@@ -45,7 +47,7 @@ final class ChildReports implements Gateway.Listener {
             CorrectionHandler corrections,
             CancelLog cancels,
             Decisions decisions,
-            Leader.Listener listener) {
+            LeaderListener listener) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.routing = routing;

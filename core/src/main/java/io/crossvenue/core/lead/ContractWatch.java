@@ -3,6 +3,7 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.CrossedListings;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.ListingCheck;

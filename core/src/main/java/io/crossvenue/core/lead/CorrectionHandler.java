@@ -7,6 +7,8 @@ import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.StrayInquiry;
+import io.crossvenue.core.lead.jobs.LeaderListener;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.routing.ChildEnds;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CorrectionCommand;
@@ -43,7 +45,7 @@ final class CorrectionHandler {
     private final ChildEnds ends;
     private final Function<String, Gateway> gateways;
     private final Time time;
-    private final Leader.Listener listener;
+    private final LeaderListener listener;
     private final OrderStaging staging;
     private final PagedAnswers pages = new PagedAnswers();
 
@@ -55,7 +57,7 @@ final class CorrectionHandler {
             ChildEnds ends,
             Function<String, Gateway> gateways,
             Time time,
-            Leader.Listener listener) {
+            LeaderListener listener) {
         this.proposals = proposals;
         this.ends = ends;
         this.gateways = gateways;

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.lead.expiry.NearestFirst;
 import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;

@@ -3,7 +3,6 @@ package io.crossvenue.core.lead;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.Gateway;
@@ -11,7 +10,10 @@ import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.lead.expiry.NearestFirst;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.HeldTime;
+import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.OrderWalk;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.liquidity.MarketMemory;
 import io.crossvenue.core.lead.resting.RestingOrders;
@@ -37,7 +39,6 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.OwnSizes;
 import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -45,7 +46,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +68,7 @@ public final class Leader {
     private final int shards;
     private final HeldTime time;
     private final Tactics tactics;
-    private final Listener listener;
+    private final LeaderListener listener;
     private final Proposals proposals;
     private final CancelLog cancels;
     final Liquidity liquidity;
@@ -96,48 +96,21 @@ public final class Leader {
     private boolean inheritedMany;
     private boolean pressing;
 
-    /** Hears from a leader. */
-    public interface Listener {
-        /** {@link #nextEntries} should be called once the input at hand has been handled. */
-        void entryWanted();
-
-        void count(RoutingEvent event);
-
-        /** Whether there is memory for more fills and children of an order that has very many. */
-        boolean mayGrow(Order order);
-
-        /** The next entry cancels something, so it must not wait for others to share it. */
-        default void hurry() {}
-
-        /** No child is sent while the ledger may lack a kill that was saved elsewhere. */
-        default boolean deskCaughtUp() {
-            return true;
-        }
-
-        /** For how long this router has heard every other without a break; 0 if it does not hear them all now. */
-        default long allRoutersInTouchForNs() {
-            return 0;
-        }
-
-        /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
-        void whenCommitted(Runnable task);
-
-        /**
-         * Reads the archive for the order that a report is about. It gives that order or null, and the archive's position,
-         * which has reached all that has been evicted. It gives nothing if the archive cannot be read now.
-         */
-        void findArchived(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
-    }
-
     /** Takes over from a ledger that holds every entry of earlier terms. */
     public Leader(
-            Ledger committed, Market market, int shards, long term, Time time, Tactics tactics, Listener listener) {
+            Ledger committed,
+            Market market,
+            int shards,
+            long term,
+            Time time,
+            Tactics tactics,
+            LeaderListener listener) {
         this(committed, market, shards, time, tactics, listener);
         begin(term);
     }
 
     /** Stands by on a follower. Until {@link #begin}, it takes only {@link #prepareNext} and {@link #follow}. */
-    public Leader(Ledger committed, Market market, int shards, Time clocks, Tactics tactics, Listener listener) {
+    public Leader(Ledger committed, Market market, int shards, Time clocks, Tactics tactics, LeaderListener listener) {
         this.committed = committed;
         this.shards = shards;
         time = new HeldTime(clocks);

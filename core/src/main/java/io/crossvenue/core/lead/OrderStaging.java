@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import io.crossvenue.core.correction.OrderSlices;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.order.Order;
 import java.util.ArrayList;

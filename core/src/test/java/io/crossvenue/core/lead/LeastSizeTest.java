@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.ListingRules;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.routing.ChildPlanner;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Sizes;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;

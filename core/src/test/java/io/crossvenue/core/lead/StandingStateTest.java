@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;

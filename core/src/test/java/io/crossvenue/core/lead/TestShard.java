@@ -16,6 +16,8 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.lead.jobs.LeaderListener;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.CorrectionCommand;
@@ -49,7 +51,7 @@ import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** A leader, its committed ledger and two scripted venues, A and B, with one contract. Commits happen when told. */
-final class TestShard implements Leader.Listener, Ledger.Listener {
+final class TestShard implements LeaderListener, Ledger.Listener {
     static final Command.Checked NEW = new Command.Checked(0, Holding.NONE);
 
     final ManualTime time = new ManualTime();

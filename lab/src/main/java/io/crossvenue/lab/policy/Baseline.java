@@ -4,7 +4,7 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.VenueTiming;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.policy;
 
 import io.crossvenue.adapter.VenueAdapter;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.venuefix.FixAdapter;
 
 /** How a simulated router trades, and how it reaches its venues. */

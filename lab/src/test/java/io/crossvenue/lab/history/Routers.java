@@ -12,7 +12,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;

@@ -3,7 +3,7 @@ package io.crossvenue.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;

@@ -3,7 +3,7 @@ package io.crossvenue.router.node;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.platform.Host;

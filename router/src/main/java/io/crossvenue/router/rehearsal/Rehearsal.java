@@ -8,7 +8,7 @@ import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Rounding;

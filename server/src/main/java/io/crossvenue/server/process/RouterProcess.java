@@ -7,7 +7,7 @@ import io.crossvenue.api.http.HttpApi;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.config.RouterEntry;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Tls;
 import io.crossvenue.platform.real.RealHost;

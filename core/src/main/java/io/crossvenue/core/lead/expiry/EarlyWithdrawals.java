@@ -2,10 +2,10 @@ package io.crossvenue.core.lead.expiry;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.expiry.CancelQueue.Crowd;
 import io.crossvenue.core.lead.expiry.Expiries.Due;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Child;

@@ -2,9 +2,9 @@ package io.crossvenue.core.lead.expiry;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.VenueExpiry;
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;

@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.expiry;
 
-import io.crossvenue.core.lead.Proposals;
-import io.crossvenue.core.lead.resting.ContractQueue;
+import io.crossvenue.core.lead.jobs.Place;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
@@ -38,7 +38,7 @@ public final class NearestFirst {
     private static final class Group {
         final Key key;
         final long firstOrder;
-        final Queue<ContractQueue.Place> boldest = new PriorityQueue<>();
+        final Queue<Place> boldest = new PriorityQueue<>();
         int distance = Integer.MAX_VALUE;
 
         Group(Key key, long firstOrder) {
@@ -65,7 +65,7 @@ public final class NearestFirst {
                     inTurn.add(first);
                     return first;
                 });
-        group.boldest.add(ContractQueue.Place.of(order));
+        group.boldest.add(Place.of(order));
         if (away < group.distance) {
             place(group, away);
         }

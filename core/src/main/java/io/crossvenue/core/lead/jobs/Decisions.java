@@ -1,9 +1,6 @@
 package io.crossvenue.core.lead.jobs;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Leader;
-import io.crossvenue.core.lead.Proposals;
-import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.order.Order;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,7 +37,7 @@ public final class Decisions {
 
     private final Proposals proposals;
     private final HeldTime time;
-    private final Leader.Listener listener;
+    private final LeaderListener listener;
     private final Set<Long> undecided = new LinkedHashSet<>();
 
     // Those of them that would otherwise wait behind more than a turn's decisions, and should not.
@@ -53,7 +50,16 @@ public final class Decisions {
     private int lastQueue;
     private boolean resuming;
 
-    public Decisions(Proposals proposals, HeldTime time, int unfinishedMax, Leader.Listener listener) {
+    /** Makes the decisions whose turn has come. Orders are given by number. */
+    public interface Decider {
+        void decide(long order);
+
+        boolean underWay(long order);
+
+        boolean cancelledWithRoomToSpare(long order);
+    }
+
+    public Decisions(Proposals proposals, HeldTime time, int unfinishedMax, LeaderListener listener) {
         this.proposals = proposals;
         this.time = time;
         this.listener = listener;
@@ -90,7 +96,7 @@ public final class Decisions {
     }
 
     /** Leaves any beyond a turn's bound to a later turn. */
-    public void make(Routing routing) {
+    public void make(Decider routing) {
         for (int made = 0; made < PER_TURN && !undecided.isEmpty(); made++) {
             long number = next();
             boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
@@ -143,8 +149,8 @@ public final class Decisions {
         }
     }
 
-    private void releaseIfCancelled(long number, Routing routing) {
-        if (routing.recalls.cancelledWithRoomToSpare(number)) {
+    private void releaseIfCancelled(long number, Decider routing) {
+        if (routing.cancelledWithRoomToSpare(number)) {
             endings.release(number);
         }
     }

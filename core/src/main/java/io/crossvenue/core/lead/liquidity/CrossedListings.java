@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.liquidity;
 
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.ListingCheck;
 import io.crossvenue.core.market.Book;

@@ -2,7 +2,7 @@ package io.crossvenue.core.lead.liquidity;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;

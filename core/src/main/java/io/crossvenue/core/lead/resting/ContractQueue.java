@@ -1,11 +1,13 @@
 package io.crossvenue.core.lead.resting;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.OrderWalk;
 import io.crossvenue.core.lead.jobs.PacedJobs;
+import io.crossvenue.core.lead.jobs.Place;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.routing.ChildRecalls;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
@@ -69,18 +71,6 @@ public final class ContractQueue implements Book.Watcher {
             Decisions decisions,
             Time time,
             Consumer<ContractQueue> changed) {}
-
-    /** An order's place in price and time order: the bolder its limit, the lower its rank. */
-    public record Place(long rank, long order) implements Comparable<Place> {
-        public static Place of(Order order) {
-            return new Place(-order.terms().yesSide().cost(order.terms().yesLimit()), order.number());
-        }
-
-        @Override
-        public int compareTo(Place other) {
-            return rank != other.rank ? Long.compare(rank, other.rank) : Long.compare(order, other.order);
-        }
-    }
 
     private static final class Sides {
         final NavigableSet<Place> buys = new TreeSet<>();
@@ -195,8 +185,8 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private void followLimits() {
-        int buy = all.buys.isEmpty() ? 0 : (int) -all.buys.first().rank;
-        int sell = all.sells.isEmpty() ? Dollars.ONE : (int) all.sells.first().rank;
+        int buy = all.buys.isEmpty() ? 0 : (int) -all.buys.first().rank();
+        int sell = all.sells.isEmpty() ? Dollars.ONE : (int) all.sells.first().rank();
         if (buy != highestBuy || sell != lowestSell) {
             highestBuy = buy;
             lowestSell = sell;
@@ -270,20 +260,20 @@ public final class ContractQueue implements Book.Watcher {
     private ChildRecalls.Review review(Place place) {
         ChildRecalls.Review outcome = context.recalls.review(order(place));
         if (outcome == ChildRecalls.Review.MOVED) {
-            context.decisions.reviews.actedOn(place.order);
+            context.decisions.reviews.actedOn(place.order());
         } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
-            context.decisions.reviews.attend(place.order);
+            context.decisions.reviews.attend(place.order());
         }
         return outcome;
     }
 
     private boolean attend(Place place) {
-        context.decisions.sweeps.attend(place.order);
+        context.decisions.sweeps.attend(place.order());
         return true;
     }
 
     private Order order(Place place) {
-        return context.proposals.order(place.order);
+        return context.proposals.order(place.order());
     }
 
     private List<Book> books() {

@@ -1,10 +1,12 @@
 package io.crossvenue.core.lead.resting;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Proposals;
 import io.crossvenue.core.lead.expiry.Expiries;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.Place;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.lead.routing.ChildRecalls;
 import io.crossvenue.core.lead.routing.OrderWork;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
@@ -25,7 +27,7 @@ public final class RestingOrders {
     private final Time time;
     private final Expiries expiries;
     private final Map<String, ContractQueue> contracts = new LinkedHashMap<>();
-    private final Map<Long, ContractQueue.Place> places = new HashMap<>();
+    private final Map<Long, Place> places = new HashMap<>();
     private final Set<ContractQueue> changed = new LinkedHashSet<>();
     private boolean started;
 
@@ -43,8 +45,8 @@ public final class RestingOrders {
             return;
         }
         liquidity.resized(order);
-        ContractQueue.Place place = order.isFinal() ? null : ContractQueue.Place.of(order);
-        ContractQueue.Place old = place == null ? places.remove(order.number()) : places.put(order.number(), place);
+        Place place = order.isFinal() ? null : Place.of(order);
+        Place old = place == null ? places.remove(order.number()) : places.put(order.number(), place);
         if (old == null && place == null) {
             return;
         }

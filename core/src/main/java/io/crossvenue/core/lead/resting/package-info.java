@@ -1,5 +1,5 @@
 /**
- * Orders that wait in the market: where their children rest, when those are fetched back, and which orders a change of
- * a book wakes. It keeps the desk's bids from reaching its own offers.
+ * Watches the books for the orders that wait in the market, and has {@code routing} look at those that a change could
+ * serve.
  */
 package io.crossvenue.core.lead.resting;

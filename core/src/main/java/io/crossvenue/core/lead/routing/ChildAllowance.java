@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.lead.Proposals;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.Order;
 import java.util.function.Consumer;

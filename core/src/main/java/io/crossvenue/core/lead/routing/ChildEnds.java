@@ -1,10 +1,9 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.ChildEffects;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.resting.ReservedPrices;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Book;

@@ -1,6 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;

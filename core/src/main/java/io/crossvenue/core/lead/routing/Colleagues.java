@@ -2,9 +2,8 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.resting.RestingPlacement;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnBook;

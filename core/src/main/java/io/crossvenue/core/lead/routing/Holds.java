@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;

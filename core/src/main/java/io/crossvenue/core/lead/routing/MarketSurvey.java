@@ -2,7 +2,7 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Arrival;

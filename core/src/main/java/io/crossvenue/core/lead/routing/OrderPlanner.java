@@ -2,11 +2,8 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.resting.ChildRecalls;
-import io.crossvenue.core.lead.resting.ReservedPrices;
-import io.crossvenue.core.lead.resting.RestingPlacement;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.money.Sizes;

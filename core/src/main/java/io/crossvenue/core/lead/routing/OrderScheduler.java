@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.lead.Proposals;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;

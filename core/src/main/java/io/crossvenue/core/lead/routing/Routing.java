@@ -5,16 +5,12 @@ import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.VenueExpiry;
-import io.crossvenue.core.lead.Leader;
-import io.crossvenue.core.lead.Proposals;
-import io.crossvenue.core.lead.Tactics;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.LeaderListener;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.liquidity.ChildEffects;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.resting.ChildRecalls;
-import io.crossvenue.core.lead.resting.HeldBackOrders;
-import io.crossvenue.core.lead.resting.ReservedPrices;
-import io.crossvenue.core.lead.resting.RestingPlacement;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
@@ -36,7 +32,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Decides for one order at a time: it ends what must end, has the rest planned, and carries the plan out. It may be asked at any time. */
-public final class Routing {
+public final class Routing implements Decisions.Decider {
     /** How soon an order is looked at again if the desk is behind, or its child would have had no time. */
     private static final long RETRY_NS = 100 * Time.MILLIS;
 
@@ -64,7 +60,7 @@ public final class Routing {
             Liquidity liquidity,
             Tactics tactics,
             Time time,
-            Leader.Listener listener,
+            LeaderListener listener,
             Decisions decisions) {
         LongConsumer again = decisions::attend;
         this.proposals = proposals;
@@ -130,9 +126,15 @@ public final class Routing {
     }
 
     /** Whether the order is open, and waits for a venue to answer a child or a cancel. */
+    @Override
     public boolean underWay(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
         return order != null && !order.isFinal() && (hasPendingChild(order) || !recalls.noneComingBack(order));
+    }
+
+    @Override
+    public boolean cancelledWithRoomToSpare(long number) {
+        return recalls.cancelledWithRoomToSpare(number);
     }
 
     /** Takes over an open order, once every open child of the desk is known. */
@@ -140,6 +142,7 @@ public final class Routing {
         reserved.inherit(order);
     }
 
+    @Override
     public void decide(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
         if (order == null) {

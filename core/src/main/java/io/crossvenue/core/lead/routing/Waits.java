@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.resting.ReservedPrices;
 import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Order;

@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
+import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Market;
@@ -33,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * This replica's time as leader. It takes the {@link Leader}'s entries to the log, holds answers back until what they
  * rest on is committed, and ends the leader's timers and venue sessions with it.
  */
-public final class LeaderTerm implements Leader.Listener, Time {
+public final class LeaderTerm implements LeaderListener, Time {
     /** Past this many entries that have not committed, new orders are refused. */
     private static final int IN_FLIGHT_MAX = 5_000;
 
@@ -62,7 +63,7 @@ public final class LeaderTerm implements Leader.Listener, Time {
     private boolean flushing;
     private boolean over;
 
-    /** Hears {@link Leader.Listener#findArchived}. */
+    /** Hears {@link LeaderListener#findArchived}. */
     public interface Unheld {
         void find(long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then);
     }

@@ -5,7 +5,7 @@ import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.lead.Tactics;
+import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;

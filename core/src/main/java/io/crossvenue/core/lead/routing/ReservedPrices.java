@@ -1,9 +1,7 @@
-package io.crossvenue.core.lead.resting;
+package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.routing.OrderScheduler;
-import io.crossvenue.core.lead.routing.OrderWork;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;

@@ -1,4 +1,4 @@
-package io.crossvenue.core.lead;
+package io.crossvenue.core.lead.jobs;
 
 import io.crossvenue.core.gateway.QueryTiming;
 import io.crossvenue.core.order.Order;

@@ -1,4 +1,4 @@
-package io.crossvenue.core.lead.resting;
+package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.PacedJobs;

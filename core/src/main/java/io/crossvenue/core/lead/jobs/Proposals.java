@@ -1,4 +1,4 @@
-package io.crossvenue.core.lead;
+package io.crossvenue.core.lead.jobs;
 
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Time;
@@ -29,14 +29,14 @@ public final class Proposals {
     private List<Command> batch = new ArrayList<>();
     private long batchMicros;
 
-    Proposals(Ledger committed, Time time, Runnable wanted) {
+    public Proposals(Ledger committed, Time time, Runnable wanted) {
         ahead = committed;
         this.time = time;
         this.wanted = wanted;
     }
 
     /** The committed ledger holds every entry of earlier terms. */
-    void begin(Ledger.Listener changes) {
+    public void begin(Ledger.Listener changes) {
         ahead = ahead.copy(changes);
         begun = true;
     }
@@ -68,7 +68,7 @@ public final class Proposals {
         return true;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return batch.isEmpty();
     }
 
@@ -76,7 +76,7 @@ public final class Proposals {
         return Objects.requireNonNull(ahead.orders().byNumber(number));
     }
 
-    List<CommandBatch> take() {
+    public List<CommandBatch> take() {
         closeBatch();
         List<CommandBatch> taken = entries;
         entries = new ArrayList<>();

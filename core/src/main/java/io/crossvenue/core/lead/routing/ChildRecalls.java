@@ -1,15 +1,10 @@
-package io.crossvenue.core.lead.resting;
+package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
-import io.crossvenue.core.lead.Proposals;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.routing.Colleagues;
-import io.crossvenue.core.lead.routing.Offers;
-import io.crossvenue.core.lead.routing.OrderScheduler;
-import io.crossvenue.core.lead.routing.OrderWork;
-import io.crossvenue.core.lead.routing.Taker;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.ClaimPriority;
@@ -61,7 +56,7 @@ public final class ChildRecalls {
     private final Consumer<RoutingEvent> events;
 
     /** What came of offering the books' size to an order. */
-    enum Review {
+    public enum Review {
         /** Nor is there anything for a more timid order. */
         NOTHING_OFFERED,
         /** The order could not take now, whatever the size. */
@@ -208,7 +203,7 @@ public final class ChildRecalls {
      * Looks at a post-only order after the other side has changed. Returns false if that is short of its limit, and so
      * of every more timid order's.
      */
-    boolean guard(Order order) {
+    public boolean guard(Order order) {
         Side side = order.terms().yesSide();
         if (side.cost(order.terms().yesLimit())
                 <= liquidity.shortOfMarket(order.key().contract(), side, book -> true)) {
@@ -222,7 +217,7 @@ public final class ChildRecalls {
     }
 
     /** Acts on size that has appeared for an order that waits for it. */
-    Review review(Order order) {
+    public Review review(Order order) {
         Terms terms = order.terms();
         if (!showsWithinLimit(order)) {
             return Review.NOTHING_OFFERED;

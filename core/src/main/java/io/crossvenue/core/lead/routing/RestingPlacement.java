@@ -1,4 +1,4 @@
-package io.crossvenue.core.lead.resting;
+package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.gateway.Availability;
