@@ -44,11 +44,14 @@ final class Claims {
         final long cost;
         final long size;
 
-        /** Orders with later turns doubt it. */
-        final @Nullable ClaimPriority turn;
+        /** Orders with a later priority doubt it. */
+        final @Nullable ClaimPriority priority;
 
         /** Every order doubts it once the feed has reached this time, since the feed may then show its effect. */
         long doubtedFromMicros;
+
+        /** Orders with lower numbers may take its size. */
+        long yieldsBelow = ALWAYS;
 
         long untilMicros = NEVER;
         boolean ended;
@@ -57,12 +60,12 @@ final class Claims {
         @Nullable
         Claim earlier;
 
-        Claim(Totals totals, Kind kind, long cost, long size, @Nullable ClaimPriority turn, long doubtedFromMicros) {
+        Claim(Totals totals, Kind kind, long cost, long size, @Nullable ClaimPriority priority, long doubtedFromMicros) {
             this.totals = totals;
             this.kind = kind;
             this.cost = cost;
             this.size = size;
-            this.turn = turn;
+            this.priority = priority;
             this.doubtedFromMicros = doubtedFromMicros;
             count(1);
             if (mayBeDoubted()) {
@@ -71,11 +74,11 @@ final class Claims {
         }
 
         boolean mayBeDoubted() {
-            return turn != null || doubtedFromMicros != NEVER;
+            return priority != null || doubtedFromMicros != NEVER;
         }
 
         boolean doubtedBy(ClaimPriority asker, long caughtUpMicros) {
-            return caughtUpMicros >= doubtedFromMicros || (turn != null && asker.follows(turn));
+            return caughtUpMicros >= doubtedFromMicros || (priority != null && asker.follows(priority));
         }
 
         void end() {
@@ -83,6 +86,7 @@ final class Claims {
                 ended = true;
                 count(-1);
                 totals.doubtable.remove(this);
+                totals.yielding.remove(this);
             }
         }
 
@@ -118,17 +122,33 @@ final class Claims {
 
         final PriceTotals surelyGone = new PriceTotals();
         final Set<Claim> doubtable = new LinkedHashSet<>(4);
+        final Set<Claim> yielding = new LinkedHashSet<>(0);
 
         int claims;
     }
 
-    void claim(String owner, @Nullable ClaimPriority turn, Side taker, int price, long size) {
-        Kind kind = turn == null ? Kind.HELD : Kind.SIZE;
-        own(owner, new Claim(totals(taker), kind, taker.cost(price), size, turn, NEVER));
+    void claim(String owner, @Nullable ClaimPriority priority, Side taker, int price, long size) {
+        Kind kind = priority == null ? Kind.HELD : Kind.SIZE;
+        own(owner, new Claim(totals(taker), kind, taker.cost(price), size, priority, NEVER));
     }
 
     void markUnshown(String owner, Side taker, int price, long size) {
         own(owner, new Claim(totals(taker), Kind.UNSHOWN, taker.cost(price), size, null, ALWAYS));
+    }
+
+    void yieldToEarlier(String owner, long order) {
+        for (Claim claim = byOwner.get(owner); claim != null; claim = claim.earlier) {
+            claim.yieldsBelow = order;
+            claim.totals.yielding.add(claim);
+        }
+    }
+
+    long yieldedTo(long order, Side taker, int price) {
+        long size = 0;
+        for (Claim claim : totals(taker).yielding) {
+            size += claim.cost == taker.cost(price) && order < claim.yieldsBelow ? claim.size : 0;
+        }
+        return size;
     }
 
     /** A later call replaces the end that an earlier one gave. */
@@ -194,7 +214,7 @@ final class Claims {
         return totals.gone.reaches(cost) ? 0 : Math.max(0, displayed - totals.sizes.at(cost));
     }
 
-    /** How much is claimed without a turn. */
+    /** How much is claimed without a priority. */
     long held(Side taker, int price) {
         return totals(taker).held.at(taker.cost(price));
     }

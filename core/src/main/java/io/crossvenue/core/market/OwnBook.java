@@ -191,9 +191,21 @@ public final class OwnBook {
         return Math.max(0, displayed - level.total() - left);
     }
 
-    /** Size that {@code owner} means to take. With a turn, orders that come later wait to see whether it does. */
-    public void claim(String owner, @Nullable ClaimPriority turn, Side taker, int price, long size) {
-        claims().claim(owner, turn, taker, price, size);
+    /** Size that {@code owner} means to take. With a priority, orders that come later wait to see whether it does. */
+    public void claim(String owner, @Nullable ClaimPriority priority, Side taker, int price, long size) {
+        claims().claim(owner, priority, taker, price, size);
+    }
+
+    /** The owner's claims are for an order that waits, so they keep nothing from the orders that came before it. */
+    public void yieldToEarlier(String owner, long order) {
+        if (claims != null) {
+            claims.yieldToEarlier(owner, order);
+        }
+    }
+
+    /** How much of what is claimed at this price is this order's to take, since later orders only wait for it. */
+    public long yieldedTo(long order, Side taker, int price) {
+        return claims == null ? 0 : claims.yieldedTo(order, taker, price);
     }
 
     /** The feed may not show this resting child, so as much size at its price may be other firms' after all. */
@@ -256,7 +268,7 @@ public final class OwnBook {
         return unclaimed(taker, price, othersSize(taker.opposite(), price, displayed));
     }
 
-    /** The same if the orders that hold size there without a turn gave it up. It is 0 if none does. */
+    /** The same if the orders that hold size there without a priority gave it up. It is 0 if none does. */
     public long freeSizeOnceReleased(Side taker, int price, long displayed) {
         long held = claims == null ? 0 : claims.held(taker, price);
         return held == 0 ? 0 : unclaimed(taker, price, othersSize(taker.opposite(), price, displayed) + held);

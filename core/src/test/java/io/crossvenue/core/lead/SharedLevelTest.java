@@ -136,6 +136,22 @@ class SharedLevelTest {
     }
 
     @Test
+    void aShareThatWaitsKeepsNothingFromAnEarlierOrder() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.b.asks(5_200, 1_000);
+        long earlier = shard.buy(TimeInForce.IOC);
+        long later = shard.buy(TimeInForce.IOC);
+
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.b.reports(ChildState.FILLED, 100, new Execution("x", 5_100, 100_00, 0));
+        shard.waitMillis(10);
+
+        assertThat(pricesOf(earlier)).containsExactly(5_000, 5_100);
+        assertThat(pricesOf(later)).containsExactly(5_200);
+    }
+
+    @Test
     void claimedSizeThatIsNotTakenGoesToTheOrderThatWaited() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);

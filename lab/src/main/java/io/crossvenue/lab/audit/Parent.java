@@ -170,6 +170,11 @@ final class Parent {
             size = order.size;
         }
 
+        /** When it left its router. If its message does not say, when its venue read it. */
+        long sentAt() {
+            return order.began == Line.NEVER ? order.t : order.began;
+        }
+
         /** When the venue's engine took it, which can be long after the venue read it. */
         long arrivedAt() {
             return restedAt != Line.NEVER ? restedAt : done == null ? Spans.FOR_EVER : done.t;

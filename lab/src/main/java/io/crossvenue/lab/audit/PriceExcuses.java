@@ -33,7 +33,7 @@ final class PriceExcuses {
     /** When the desk's resting children were cancelled. */
     private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
 
-    private record Take(long submittedAt, long readAt, long size) {}
+    private record Take(long submittedAt, long sentAt, long size) {}
 
     private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {
         boolean reaches(Miss miss) {
@@ -76,7 +76,7 @@ final class PriceExcuses {
             if (recorded.test(opposite) && fill.t <= child.arrivedAt()) {
                 taken.computeIfAbsent(opposite, first -> new TreeMap<>())
                         .computeIfAbsent(fill.t, first -> new ArrayList<>())
-                        .add(new Take(submittedAt, child.order.t, fill.size));
+                        .add(new Take(submittedAt, child.sentAt(), fill.size));
             }
         }
     }
@@ -99,10 +99,13 @@ final class PriceExcuses {
      * order took just afterwards was that order's to take, if it came earlier or its child was already on its way.
      */
     private long takenByOthers(Miss miss) {
+        long lastChoiceAt = miss.parent().filled() < miss.submit().size
+                ? miss.until()
+                : miss.parent().children.stream().mapToLong(Child::sentAt).max().orElseThrow();
         return Stream.concat(
                         within(taken, miss.side(), miss.from(), miss.until()),
                         within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                                .filter(take -> take.submittedAt < miss.submit().ackedAt || take.readAt < miss.until()))
+                                .filter(take -> take.submittedAt < miss.submit().ackedAt || take.sentAt <= lastChoiceAt))
                 .mapToLong(Take::size)
                 .sum();
     }

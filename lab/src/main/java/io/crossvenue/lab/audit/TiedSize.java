@@ -25,7 +25,7 @@ final class TiedSize {
 
     /** Whether the child left when the other venue could no longer be reached. */
     boolean sentTooLate(Child child) {
-        return sentAt(child) > lastSendAt;
+        return child.sentAt() > lastSendAt;
     }
 
     /**
@@ -42,11 +42,11 @@ final class TiedSize {
 
     private boolean firstAtItsVenue(Child child) {
         return parent.children.stream()
-                .noneMatch(other -> other.order.venue.equals(child.order.venue) && endedAt(other) < sentAt(child));
+                .noneMatch(other -> other.order.venue.equals(child.order.venue) && endedAt(other) < child.sentAt());
     }
 
     private boolean heldUp(Child child) {
-        return toldAt(child) - sentAt(child) > run.venue(child.order.venue).roundTripMicros();
+        return toldAt(child) - child.sentAt() > run.venue(child.order.venue).roundTripMicros();
     }
 
     /** When word of its end left its venue. A router that was slow to ask gets no more time than prompt queries would take. */
@@ -67,9 +67,5 @@ final class TiedSize {
 
     private static long endedAt(Child child) {
         return child.done == null ? Spans.FOR_EVER : child.done.t;
-    }
-
-    private static long sentAt(Child child) {
-        return child.order.began == Line.NEVER ? child.order.t : child.order.began;
     }
 }

@@ -63,6 +63,7 @@ class PriceCheckTest {
                                         7_000,
                                         "best",
                                         "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.02','worstFee':'0.02','from':0")),
+                named("a later order set out for the offer once it had chosen", colleagueTakes(100, 5_003, 5_005, 5_023)),
                 named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
@@ -101,7 +102,7 @@ class PriceCheckTest {
                 named("its first child at a venue came back too late for another", heldUntil(5_990, "0.50", false)),
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
                 named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
-                named("a later order's child was on its way to the offer", colleagueTakes(100, 5_003, 5_005, 5_023)),
+                named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",

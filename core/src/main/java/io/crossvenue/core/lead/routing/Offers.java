@@ -233,9 +233,15 @@ public final class Offers {
                 return 0;
             }
             long free = ours.freeSize(side, price, shown);
-            return doubting == null || free >= Math.min(shown, taker.size())
-                    ? free
-                    : ours.freeSizeAtMost(doubting, side, price, shown, book.feed());
+            if (free >= Math.min(shown, taker.size()) || taker.order() == null) {
+                return free;
+            }
+            long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
+            return Math.min(
+                    shown,
+                    doubting == null
+                            ? ours.freeSize(side, price, withYielded)
+                            : ours.freeSizeAtMost(doubting, side, price, withYielded, book.feed()));
         };
     }
 

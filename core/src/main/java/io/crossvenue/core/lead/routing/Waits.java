@@ -150,6 +150,7 @@ final class Waits {
                 return false;
             }
         }
+        wait.held().forEach(leg -> liquidity.own(leg.book()).yieldToEarlier(owner(order), order.number()));
         lookSoon(order, work, wait.forNs());
         return true;
     }
