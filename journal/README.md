@@ -11,9 +11,11 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Resting orders keep their price and their place](keeping-place.md)
 - [Quotes that live all day](long-lived-quotes.md)
 - [The desk's own orders in the book](own-orders.md)
+- [One plan, in steps](plan-in-steps.md)
 - [Price before time](price-first.md)
 - [Fewer rounds, and what they cost in price](routing-tactics.md)
 - [Routing around a sick venue](sick-venues.md)
+- [Size that is queued ahead of a colleague](size-ahead-of-a-colleague.md)
 - [Bounding stepping aside](stepping-aside-bounds.md)
 
 ## Children and venues

@@ -44,7 +44,7 @@ After one plan, `up` took about 100 s to exit. It waited for two process ids tha
 | 11000110 | `fill-after-expiry` | [Fixed](bugs/slow-clock-extends-time-to-work.md) |
 | 11000595, 11002230 | `late-final` | [Fixed](bugs/one-stall-lengthens-deadlines.md) |
 | 11005715 | `fill-after-expiry` | [Fixed](bugs/expiry-timer-after-slow-clocks.md) |
-| 11008460 | `price-passed-over` | [Open](bugs/waiting-order-holds-its-whole-leg.md) |
+| 11008460 | `price-passed-over` | [Fixed later](bugs/waiting-order-holds-its-whole-leg.md) |
 | 11009365 | `correction-missed` | [Fixed](bugs/corrections-wait-behind-settlements.md) |
 | 11007501 | `last-word-undone` | All three clocks were wrong, and the leader's was 282 s slow when it saved the later amendment. That was stored with the slow date, so a held-up one looked newer. Storing no date before the log's clock would narrow this. |
 | 11005270 | `not-recovered` | [The simulated operator stops too early](stricter-audit.md#one-in-which-the-simulated-operator-stops-too-early) |

@@ -1,11 +1,14 @@
-# An order that waits for a colleague holds the size in front of it (open)
+# An order that waited kept size from orders that should have had it
 
-**Found by** the audit, in campaign seed 11008460.
+**Found by** the audit, in campaign seed 11008460, and again in seed 7001 of `desk-peak`.
 
 **How it showed.** A sale waited for the desk's own bids at 0.912 to step aside on a slow venue, and meanwhile held 39 at 0.913 in front of them. A later sale passed those over, and got about 18 cents less. The first never took them either.
+In the second seed, a sale took a dearer venue 0.3 ms before a later order sent its child for the cheaper one.
 
-**Cause.** `SteppingAside` holds the whole leg with no turn, so later orders neither take that size nor wait for it.
+**Cause.** A leg that needed a colleague to step aside waited whole. And the claim of a share that waits bound every other order, even one that had come first. The second cause was read from the code, and its test fails without the fix.
 
-**No fix was tried.** It was found too late to check one. The part in front of the desk's own child should be sent at once, and only the rest held.
+**Fix.** The part in front of the colleague goes at once, if both parts are large enough for a child. The claim of a share that waits for a doubt or a venue yields to earlier orders.
 
-**Test.** `OpenSeedsTest.sizeInFrontOfAColleagueIsNotKeptFromLaterOrders` is expected to fail. It was not shown on real processes.
+**What stays.** The size behind the colleague is held against all orders until the colleague has left.
+
+**Tests.** `SizeAheadTest.anOrderThatWaitsForAColleagueTakesTheSizeInFrontAtOnce` and `SharedLevelTest.aShareThatWaitsKeepsNothingFromAnEarlierOrder`.

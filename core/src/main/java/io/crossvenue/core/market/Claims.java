@@ -60,7 +60,13 @@ final class Claims {
         @Nullable
         Claim earlier;
 
-        Claim(Totals totals, Kind kind, long cost, long size, @Nullable ClaimPriority priority, long doubtedFromMicros) {
+        Claim(
+                Totals totals,
+                Kind kind,
+                long cost,
+                long size,
+                @Nullable ClaimPriority priority,
+                long doubtedFromMicros) {
             this.totals = totals;
             this.kind = kind;
             this.cost = cost;

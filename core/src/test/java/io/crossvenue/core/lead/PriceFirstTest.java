@@ -77,17 +77,17 @@ class PriceFirstTest {
     }
 
     @Test
-    void aLargeRemainderWaitsForTheFeedBeforeItGivesUp() {
+    void aLargeRemainderWaitsForTakenSizeToComeBackBeforeItGivesUp() {
         shard.a.asks(5_000, 100);
         long order = shard.submit(terms(BUY, 30_000, 5_200, IOC));
         shard.waitMillis(30);
 
         shard.a.reports(CANCELLED, 100, fill("x", 100));
-        shard.waitMillis(50);
-        assertThat(shard.order(order).isFinal()).isFalse();
         shard.a.asks(5_000, 0);
         shard.a.feedCatchesUp();
-        shard.waitMillis(5);
+        shard.waitMillis(265);
+        assertThat(shard.order(order).isFinal()).isFalse();
+        shard.waitMillis(10);
 
         assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
     }

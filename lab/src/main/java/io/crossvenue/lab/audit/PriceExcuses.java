@@ -105,7 +105,8 @@ final class PriceExcuses {
         return Stream.concat(
                         within(taken, miss.side(), miss.from(), miss.until()),
                         within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                                .filter(take -> take.submittedAt < miss.submit().ackedAt || take.sentAt <= lastChoiceAt))
+                                .filter(take ->
+                                        take.submittedAt < miss.submit().ackedAt || take.sentAt <= lastChoiceAt))
                 .mapToLong(Take::size)
                 .sum();
     }

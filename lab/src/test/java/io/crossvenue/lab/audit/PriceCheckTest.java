@@ -63,7 +63,9 @@ class PriceCheckTest {
                                         7_000,
                                         "best",
                                         "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.02','worstFee':'0.02','from':0")),
-                named("a later order set out for the offer once it had chosen", colleagueTakes(100, 5_003, 5_005, 5_023)),
+                named(
+                        "a later order set out for the offer once it had chosen",
+                        colleagueTakes(100, 5_003, 5_005, 5_023)),
                 named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),

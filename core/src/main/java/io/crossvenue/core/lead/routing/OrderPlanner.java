@@ -21,7 +21,7 @@ final class OrderPlanner {
     /** A remainder does not rest while children this young may still add to it. */
     static final long TAKER_AGE_NS = 100 * Time.MILLIS;
 
-    /** A remainder with nothing to take waits a millisecond for this much size, to see what our children left. */
+    /** A remainder with nothing to take waits a millisecond for this much size, for taken size to come back. */
     private static final long SIZE_PER_MILLISECOND = Sizes.of(50);
 
     private static final long SECOND_LOOK_MILLIS_MAX = 300;
@@ -186,7 +186,7 @@ final class OrderPlanner {
     private boolean worthAnotherLook(Order order) {
         long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
         return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND)
-                && liquidity.awaitsFeeds(order);
+                && (order.filled() > 0 || liquidity.awaitsFeeds(order));
     }
 
     /** Whether none of the order's books is known, and one may soon be. */

@@ -1,0 +1,54 @@
+# One plan, in steps
+
+## The problem
+`Routing` decided and acted in the same methods, and each kind of wait had its own claims and its own idea of the time left. Four bugs came of that:
+[a wait held too much](bugs/waiting-order-holds-its-whole-leg.md), [a pause hid real offers](bugs/untradeable-offer-hides-a-real-one.md), and the two below.
+
+## The design
+`OrderPlanner` takes a `Taker`, which is an order or a quote at one moment, and returns steps: take, rest, recall, wait or end. It changes nothing.
+A wait has a reason, a size, what it wants, what it holds and an end. `Routing` carries the steps out, and `Waits` carries out every wait. `OrderTime` is the one time budget.
+
+A leg that waits for colleagues is still left out of later plans until they have gone. Planning it anew at each look would be more uniform, but each such plan tries up to a hundred splits.
+Orders that wait for a doubt or a venue are still all planned again every few milliseconds.
+
+## Time that ran out
+With `orders.workForMs=400`, orders in `price-run` ended short while near venues had size.
+
+| Seed | What the records show | What was done |
+|---|---|---|
+| 5503 | The order missed eight times on two far venues whose prices were falling. Its last child there was answered 3 ms before its time was up. | `LastRound`: once a far offer has missed or moved, it needs time for one and a half of its trips and for a near one. |
+| 5501 | The order's only child went to a venue that had just stalled, and came back with 0.4 ms left. | Nothing, since its size could not be sent twice. The audit now reads that from the records. |
+
+A wait for a doubt also ended at a fixed time, which could leave its fallback's venue out of reach. It now ends by the rule that the other waits had.
+We considered never sending a last round to a far venue. That pays more for a price that has stood all along, only to be safe, so it was not built.
+
+## Colleagues who stepped aside again and again
+In seeds 4366 and 4585 of `BestSplitTest`, colleagues stepped aside, and the taker then waited to see whether their size had left the feed. Meanwhile they rested again, up to nine times.
+A small remainder was then not worth another move, and went to a dearer venue. The way now stays clear for as long as one of the order's waits wants size on that venue.
+
+## The wait for refills
+A large remainder used to wait only while a feed had yet to show the desk's trades. [Exact claims](bugs/claim-outlives-its-taker.md) made that shorter, and it lost fills.
+It now also waits if the order has filled anything, for the same millisecond for each 50 contracts.
+
+These are means over simulated seeds of `desk-peak`, with one router, 20 traders, 20,000 updates a second, 5 s of warm-up and 35 timed seconds.
+
+| | Seeds | p99 to done, ms | `fillShare` | `orderFillShare` | `surplusCents` |
+|---|---|--:|--:|--:|--:|
+| 0.4.0 | 7001 to 7004 | 114 | 0.913 | 0.963 | 2.430 |
+| The fixes alone | The same | 87 | 0.905 | 0.960 | 2.392 |
+| With the longer wait | The same | 95 | 0.913 | 0.963 | 2.426 |
+| 0.4.0 | 7001 to 7008 | 117 | 0.915 | 0.963 | 2.420 |
+| With the longer wait | The same | 100 | 0.916 | 0.962 | 2.426 |
+
+So the wait buys back the price with about 7 ms of the p99. It is a rule of thumb, and does not yet follow what a wait can win.
+
+## The audit's false alarms
+Three patterns failed `price-passed-over` although the router had no better choice. Each is now read from the venues' records, and `PriceCheckTest` has the near misses that must still fail.
+
+| Seed | Pattern |
+|---|---|
+| Campaign 11006460, and `price-run` 5501 | The size was out with a child until no other venue could be reached. |
+| Campaign 11007886 | A share waited for an earlier order's child that was held up, and then did better elsewhere. |
+| `price-run` 7004 | A later order's child was already on its way to the offer, and took it. |
+
+Excusing every child that was out too late would have hidden the bug of seed 5503. So an order that ends short is excused only for its first child on a venue, or one that took longer than the venue's stated round trip.
