@@ -65,7 +65,8 @@ forget the rest, so `VenueOrder.size` is renamed too, and the test kit's venue g
 
 ## How it was checked
 
-- The simulator's records of venues and traders were compared byte for byte between the commit and its parent: `small`, 14 campaign seeds, and a standing book of 8,000 orders. All were equal.
+- The simulator's records of venues and traders were compared byte for byte between the commit and its parent: `small`, 14 campaign seeds, a standing book of 8,000 orders, and `sick-venue`, `real-limits` and `price-run` at 100 orders a second. All were equal.
+  In `chaos`, 15 lines differed in their times alone, by some microseconds. That was not traced.
 - Against 0.4.0 they differ, because two fixes to routing came between. With those reverted, `small` and 13 campaign seeds equal 0.4.0's to the byte. The standing book still differed, first by 11 µs in the time of one report. That was not traced.
 - One script of HTTP, FIX and command-line calls ran on real processes of the commit and of its parent. With ids and times masked, its 1,782 lines were the same, but for the order of two fills.
 - A cluster that 0.4.0 had traded on was resumed by both. Their answers were the same to the byte, repeated submits were recognised, and the position limit counted the same holding.
