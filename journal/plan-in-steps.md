@@ -40,7 +40,7 @@ These are means over simulated seeds of `desk-peak`, with one router, 20 traders
 | 0.4.0 | 7001 to 7008 | 117 | 0.915 | 0.963 | 2.420 |
 | With the longer wait | The same | 100 | 0.916 | 0.962 | 2.426 |
 
-So the wait buys back the price with about 7 ms of the p99. It is a rule of thumb, and does not yet follow what a wait can win.
+So the wait buys back the price with about 8 ms of the p99. It is a rule of thumb, and does not yet follow what a wait can win.
 
 ## The audit's false alarms
 Three patterns failed `price-passed-over` although the router had no better choice. Each is now read from the venues' records, and `PriceCheckTest` has the near misses that must still fail.

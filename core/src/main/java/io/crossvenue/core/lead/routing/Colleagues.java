@@ -120,28 +120,28 @@ public final class Colleagues {
     }
 
     /** The steps that take a leg of the choice. If colleagues must be cancelled first, the part in front of them goes at once. */
-    List<Step> take(Taker taker, Offer leg, Choice choice) {
+    List<PlanStep> take(Taker taker, Offer leg, Choice choice) {
         Book book = leg.book();
         List<OwnLevel> levels = offers.inTheWay(taker, leg);
         List<Own> asked = levels.isEmpty()
                 ? List.of()
                 : toAsk(book, levels).limit(ASKED_AT_ONCE).toList();
         if (asked.isEmpty()) {
-            return List.of(new Step.Take(leg));
+            return List.of(new PlanStep.Take(leg));
         }
         long savingMicros = choice.savingsMicros.getOrDefault(book, 0L);
         int count = count(levels);
         if (passesOwn(book, count)) {
-            return List.of(new Step.Recall(book, asked, savingMicros, null), new Step.Take(leg));
+            return List.of(new PlanStep.Recall(book, asked, savingMicros, null), new PlanStep.Take(leg));
         }
         List<Offer> front = front(taker, leg);
         long forNs = Math.min(cancelsNs(book, count) + WAIT_NS, taker.time().asideNs());
-        Step.Wait wait = new Step.Wait(
-                Step.Reason.COLLEAGUES_LEAVING,
+        PlanStep.Wait wait = new PlanStep.Wait(
+                PlanStep.Reason.COLLEAGUES_LEAVING,
                 Planner.without(List.of(leg), front).get(0),
                 forNs);
-        Step recall = new Step.Recall(book, asked, savingMicros, wait);
-        return front.isEmpty() ? List.of(recall) : List.of(new Step.Take(front.get(0)), recall);
+        PlanStep recall = new PlanStep.Recall(book, asked, savingMicros, wait);
+        return front.isEmpty() ? List.of(recall) : List.of(new PlanStep.Take(front.get(0)), recall);
     }
 
     /** The part of a leg that no colleague hides. It is empty unless both that and the rest are large enough for a child. */

@@ -66,10 +66,10 @@ final class OrderPlanner {
     }
 
     /** The plan is empty if the order can only wait for its children. */
-    List<Step> plan(Order order, Taker taker) {
+    List<PlanStep> plan(Order order, Taker taker) {
         Colleagues.Choice choice = choose(order, taker);
         ChildPlanner.Round round = round(order, taker, choice.offers());
-        List<Step> steps = new ArrayList<>(4);
+        List<PlanStep> steps = new ArrayList<>(4);
         long waiting = round.doubtful();
         boolean acts = false;
         for (Offer leg : round.legs()) {
@@ -79,14 +79,15 @@ final class OrderPlanner {
                 continue;
             }
             waiting += leg.size();
-            steps.add(new Step.Wait(Step.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
+            steps.add(new PlanStep.Wait(
+                    PlanStep.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
             if (!taker.terms().immediate() && !liquidity.ready(leg.book())) {
-                steps.add(new Step.Unplaced(Hold.VENUES_BUSY));
+                steps.add(new PlanStep.Unplaced(Hold.VENUES_BUSY));
             }
         }
         if (round.doubtful() > 0) {
-            steps.add(new Step.Wait(
-                    Step.Reason.CHEAPER_SIZE_IN_DOUBT,
+            steps.add(new PlanStep.Wait(
+                    PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT,
                     round.doubtful(),
                     round.hoped(),
                     round.fallback(),
@@ -99,7 +100,7 @@ final class OrderPlanner {
             }
         } else if (acts) {
             long left = taker.size() - Offer.size(round.legs()) - round.doubtful();
-            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, Math.max(0, left), TAKER_AGE_NS));
+            steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, Math.max(0, left), TAKER_AGE_NS));
         } else if (!blocked
                 && waiting < taker.size()
                 && (waiting == 0 || taker.work().waiting.ageNs(taker.nowNs()) >= TAKER_AGE_NS)) {
@@ -157,13 +158,13 @@ final class OrderPlanner {
     }
 
     /** For an immediate order that has nothing to take. */
-    private void endOrWait(Order order, Taker taker, Colleagues.Choice choice, List<Step> steps) {
+    private void endOrWait(Order order, Taker taker, Colleagues.Choice choice, List<PlanStep> steps) {
         long leftNs = taker.time().leftNs();
-        Step hidden = new Step.Wait(
-                Step.Reason.HIDDEN_SIZE, taker.size(), taker.time().waitNs());
+        PlanStep hidden = new PlanStep.Wait(
+                PlanStep.Reason.HIDDEN_SIZE, taker.size(), taker.time().waitNs());
         if (OrderWork.patient(order.terms())) {
             long forNs = Math.min(leftNs, taker.work().misses.nextTryNs(taker.nowNs()));
-            steps.add(new Step.Wait(Step.Reason.NEW_SIZE, taker.size(), forNs));
+            steps.add(new PlanStep.Wait(PlanStep.Reason.NEW_SIZE, taker.size(), forNs));
             // New size wakes it, but a claim that runs out changes no book.
             if (liquidity.awaitsFeeds(order) || offers.hasSizeToAwait(taker)) {
                 steps.add(hidden);
@@ -174,11 +175,11 @@ final class OrderPlanner {
                 .allMatch(child -> child.state().ended())) {
             steps.add(
                     taker.time().waitNs() > 0 && awaitsFirstBook(order)
-                            ? new Step.Wait(
-                                    Step.Reason.FIRST_BOOK,
+                            ? new PlanStep.Wait(
+                                    PlanStep.Reason.FIRST_BOOK,
                                     taker.size(),
                                     taker.time().waitNs())
-                            : new Step.End(survey.shortfall(order, choice)));
+                            : new PlanStep.End(survey.shortfall(order, choice)));
         }
     }
 
@@ -197,29 +198,29 @@ final class OrderPlanner {
     }
 
     /** For the size of a standing order that has nothing to take. */
-    private void restOrWait(Order order, Taker taker, long size, List<Step> steps) {
+    private void restOrWait(Order order, Taker taker, long size, List<PlanStep> steps) {
         long asideNs = reserved.standsAsideNs(order, taker.work());
         if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
-            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, size, TAKER_AGE_NS));
+            steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, TAKER_AGE_NS));
         } else if (recalls.regrouping(order, taker.work())) {
-            steps.add(new Step.Wait(Step.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000));
+            steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000));
         } else if (asideNs > 0) {
-            steps.add(new Step.Wait(Step.Reason.TAKER_PASSING, size, asideNs));
+            steps.add(new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs));
         } else {
             rest(order, taker.work(), size, steps);
         }
     }
 
-    private void rest(Order order, OrderWork work, long size, List<Step> steps) {
+    private void rest(Order order, OrderWork work, long size, List<PlanStep> steps) {
         Predicate<Book> usable = book -> scheduler.usable(order, work, book);
         boolean withdrawn = order.hold() == Hold.EXPIRING;
         RestingPlacement.Place place = resting.place(
                 order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
         if (place != null) {
-            steps.add(new Step.Rest(place.book(), place.price(), size));
+            steps.add(new PlanStep.Rest(place.book(), place.price(), size));
         } else if (!withdrawn && resting.place(order, size, usable) == null) {
             // An order that lacks only the time to rest has no trouble to show.
-            steps.add(new Step.Unplaced(resting.whyUnplaced(order, usable)));
+            steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, usable)));
         }
     }
 

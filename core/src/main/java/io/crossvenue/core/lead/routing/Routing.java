@@ -180,7 +180,7 @@ public final class Routing implements Decisions.Decider {
     }
 
     /** Returns the waits of the order's plan, if it has one. */
-    private List<Step.Wait> tend(Order order, OrderWork work) {
+    private List<PlanStep.Wait> tend(Order order, OrderWork work) {
         markUnanswered(order, work);
         boolean routes = order.stop() == null
                 && order.amending() == null
@@ -207,7 +207,7 @@ public final class Routing implements Decisions.Decider {
         return List.of();
     }
 
-    private List<Step.Wait> route(Order order, OrderWork work) {
+    private List<PlanStep.Wait> route(Order order, OrderWork work) {
         recalls.endMove(order, work);
         long size = order.free() - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
@@ -228,22 +228,22 @@ public final class Routing implements Decisions.Decider {
     }
 
     /** Returns the waits that are left to begin. */
-    private List<Step.Wait> carryOut(Order order, OrderWork work, List<Step> plan) {
-        List<Step.Wait> waiting = new ArrayList<>(0);
-        for (Step step : plan) {
-            if (step instanceof Step.Take take) {
+    private List<PlanStep.Wait> carryOut(Order order, OrderWork work, List<PlanStep> plan) {
+        List<PlanStep.Wait> waiting = new ArrayList<>(0);
+        for (PlanStep step : plan) {
+            if (step instanceof PlanStep.Take take) {
                 take(order, work, take.leg());
-            } else if (step instanceof Step.Rest rest) {
+            } else if (step instanceof PlanStep.Rest rest) {
                 rest(order, work, rest);
-            } else if (step instanceof Step.Recall recall) {
-                Step.Wait wait = recall.then();
+            } else if (step instanceof PlanStep.Recall recall) {
+                PlanStep.Wait wait = recall.then();
                 aside.ask(order, recall, wait == null ? null : waits.block(order, work, wait));
-            } else if (step instanceof Step.Wait wait) {
+            } else if (step instanceof PlanStep.Wait wait) {
                 waiting.add(wait);
-            } else if (step instanceof Step.Unplaced unplaced) {
+            } else if (step instanceof PlanStep.Unplaced unplaced) {
                 holds.unplaced(order, work, unplaced.why());
             } else {
-                stop(order, ((Step.End) step).why());
+                stop(order, ((PlanStep.End) step).why());
             }
         }
         return waiting;
@@ -256,7 +256,7 @@ public final class Routing implements Decisions.Decider {
         }
     }
 
-    private void rest(Order order, OrderWork work, Step.Rest rest) {
+    private void rest(Order order, OrderWork work, PlanStep.Rest rest) {
         Child child = send(order, work, rest.book(), rest.price(), rest.size(), true);
         if (child != null) {
             holds.rested(order);

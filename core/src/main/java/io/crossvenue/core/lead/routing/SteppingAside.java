@@ -40,7 +40,7 @@ final class SteppingAside {
     }
 
     /** @param way that of the leg that waits for the children. Without one, their venue cancels them. */
-    void ask(Order taker, Step.Recall recall, Waiting.@Nullable Way way) {
+    void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
         for (Own child : recall.children()) {
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);

@@ -80,7 +80,7 @@ final class Waits {
     }
 
     /** Begins a leg's wait for colleagues, whose children the caller adds to the way. */
-    Waiting.Way block(Order order, OrderWork work, Step.Wait wait) {
+    Waiting.Way block(Order order, OrderWork work, PlanStep.Wait wait) {
         Offer leg = wait.held().get(0);
         Terms terms = order.terms();
         String id = order.id() + "/" + leg.venue();
@@ -95,13 +95,13 @@ final class Waits {
     }
 
     /** Call it after each decision, with all the other waits of the order's plan. */
-    void renew(Order order, OrderWork work, List<Step.Wait> waits) {
+    void renew(Order order, OrderWork work, List<PlanStep.Wait> waits) {
         Waiting waiting = work.waiting;
         boolean looks = false;
         boolean doubts = false;
-        for (Step.Wait wait : waits) {
+        for (PlanStep.Wait wait : waits) {
             looks |= begin(order, work, wait);
-            doubts |= wait.reason() == Step.Reason.CHEAPER_SIZE_IN_DOUBT;
+            doubts |= wait.reason() == PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT;
         }
         if (!looks && waiting.sinceNs != OrderWork.NEVER) {
             liquidity.queues.waiting.remove(order.number());
@@ -125,8 +125,8 @@ final class Waits {
     }
 
     /** Returns whether it waits for a change that nothing announces. */
-    private boolean begin(Order order, OrderWork work, Step.Wait wait) {
-        boolean forVenue = wait.reason() == Step.Reason.VENUE_BUSY || wait.reason() == Step.Reason.FIRST_BOOK;
+    private boolean begin(Order order, OrderWork work, PlanStep.Wait wait) {
+        boolean forVenue = wait.reason() == PlanStep.Reason.VENUE_BUSY || wait.reason() == PlanStep.Reason.FIRST_BOOK;
         if (forVenue && work.waiting.sinceNs == OrderWork.NEVER) {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
         }

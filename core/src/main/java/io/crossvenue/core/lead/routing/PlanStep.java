@@ -9,12 +9,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One part of an order's plan. {@link OrderPlanner} makes them, and {@link Routing} carries them out in order. */
-sealed interface Step {
+sealed interface PlanStep {
     /** Sends a child for the leg. */
-    record Take(Offer leg) implements Step {}
+    record Take(Offer leg) implements PlanStep {}
 
     /** Sends a child that rests, at a price of the order's outcome. */
-    record Rest(Book book, int price, long size) implements Step {}
+    record Rest(Book book, int price, long size) implements PlanStep {}
 
     /**
      * Asks colleagues' resting children to step aside.
@@ -26,7 +26,7 @@ sealed interface Step {
             Book book,
             List<Own> children,
             long savingMicros,
-            @Nullable Wait then) implements Step {}
+            @Nullable Wait then) implements PlanStep {}
 
     /**
      * Keeps some of the order back.
@@ -35,7 +35,7 @@ sealed interface Step {
      * @param held what it keeps from later orders meanwhile
      * @param forNs the order is planned again after this long, at the latest
      */
-    record Wait(Reason reason, long size, List<Offer> wanted, List<Offer> held, long forNs) implements Step {
+    record Wait(Reason reason, long size, List<Offer> wanted, List<Offer> held, long forNs) implements PlanStep {
         /** A wait that claims nothing. */
         Wait(Reason reason, long size, long forNs) {
             this(reason, size, List.of(), List.of(), forNs);
@@ -48,10 +48,10 @@ sealed interface Step {
     }
 
     /** Shows why some of the order rests nowhere. */
-    record Unplaced(Hold why) implements Step {}
+    record Unplaced(Hold why) implements PlanStep {}
 
     /** Stops the order. */
-    record End(Stop why) implements Step {}
+    record End(Stop why) implements PlanStep {}
 
     /** Why a share of an order waits. */
     enum Reason {
