@@ -31,6 +31,10 @@ I had expected the list's start time to be the whole of the third. It was not en
 
 Holding the 15% back from every cancel slowed a crowd that steps aside: 366 of 499 left at once. So only a cancel that finds others waiting holds back.
 
+Fresh seeds then showed a fourth cause, in two of the first four (880201 and 880203). In the one that I traced, a resting child filled, its report was lost, and its order ended 9.6 s late.
+Only a list finds such a fill if the feed does not, and lists came every 10 s. Meanwhile five queries a second went round 1,500 children, which takes five minutes.
+A venue with more than ten resting children is now listed every 2 s. A listed child is spared its query in turn, so the pages mostly replace those queries.
+
 A child's distance is taken once, when its cancel joins the queue. Prices move in the seconds that follow, and I did not measure what a fresh distance would gain.
 
 **Tests.** `TightLimitsTest`, and `AdapterContract` for the totals.

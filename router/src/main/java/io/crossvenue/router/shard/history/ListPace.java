@@ -8,6 +8,11 @@ import io.crossvenue.core.Time;
  */
 final class ListPace {
     private static final long EVERY_NS = 10_000 * Time.MILLIS;
+    /** A fill's report can be lost with no sign on the feed. Queries in turn find that in time among only so few children. */
+    private static final int OPEN_FEW = 10;
+    /** With more, lists must find it. They then spare those queries. */
+    private static final long EVERY_WITH_MANY_OPEN_NS = 2_000 * Time.MILLIS;
+
     private static final long REST_PER_OPEN_CHILD_NS = 5 * Time.MILLIS / 4;
     private static final int SENT_PER_LIST = 400;
 
@@ -45,7 +50,8 @@ final class ListPace {
     }
 
     boolean due(long nowNs, long childrenSent) {
+        long everyNs = open > OPEN_FEW ? EVERY_WITH_MANY_OPEN_NS : EVERY_NS;
         return childrenSent - sentAtBeginning >= Math.max(SENT_PER_LIST, 2 * open)
-                || nowNs - endedNs >= Math.max(EVERY_NS, open * REST_PER_OPEN_CHILD_NS);
+                || nowNs - endedNs >= Math.max(everyNs, open * REST_PER_OPEN_CHILD_NS);
     }
 }

@@ -44,7 +44,17 @@ class ListPaceTest {
     }
 
     @Test
-    void aStandingBookIsListedLessOften() {
+    void moreRestingChildrenThanQueriesCouldGoRoundAreListedEveryTwoSeconds() {
+        pace.began(0, 0);
+        pace.page(PAGE, PAGE);
+        pace.ended(0);
+
+        assertThat(pace.due(SECOND_NS, 0)).isFalse();
+        assertThat(pace.due(2 * SECOND_NS, 0)).isTrue();
+    }
+
+    @Test
+    void aLargeStandingBookIsListedLessOften() {
         pace.began(0, 0);
         for (int page = 0; page < 100; page++) {
             pace.page(PAGE, PAGE);
