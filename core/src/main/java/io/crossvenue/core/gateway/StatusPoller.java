@@ -245,7 +245,7 @@ final class StatusPoller {
     void forget(String childId) {
         ChildWatch watch = watches.remove(childId);
         if (watch != null) {
-            waiting.remove(watch);
+            leaveWaiting(watch);
             watch.unlink();
             watch.cancelAlarm();
             scheduler.forget(watch);
@@ -386,8 +386,15 @@ final class StatusPoller {
     private void stopWaiting(ChildWatch watch) {
         if (watch.waitingSinceNs != ChildWatch.NEVER) {
             watch.waitingSinceNs = ChildWatch.NEVER;
-            waiting.remove(watch);
+            leaveWaiting(watch);
             listener.waitChanged(watch.order);
+        }
+    }
+
+    /** A list can end a wait with no reply, and a venue that owes none is not silent. */
+    private void leaveWaiting(ChildWatch watch) {
+        if (waiting.remove(watch) && waiting.isEmpty()) {
+            health.alarms.heard();
         }
     }
 

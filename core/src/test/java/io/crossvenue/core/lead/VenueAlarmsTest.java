@@ -7,9 +7,13 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.VenueAlarms.Trouble;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Note;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +82,29 @@ class VenueAlarmsTest {
 
         shard.a.answers(ChildState.FILLED, 100, fill("x", 100));
 
+        assertThat(health().trouble()).isNull();
+    }
+
+    @Test
+    void aVenueIsNotSilentOnceItsListHasSettledWhatItOwed() {
+        shard.a.guarantees = Guarantees.ALL.withListedTotals(true);
+        shard.a.asks(5_000, 0);
+        List<Long> orders = Stream.generate(shard::restOnA).limit(4).toList();
+        shard.cancel(orders.get(0));
+        shard.waitMillis(1_500);
+        shard.a.drop();
+        shard.waitMillis(10_000);
+        shard.a.logOn();
+
+        shard.a.lists(
+                shard.a.orders.stream()
+                        .map(child -> new ListedChild(
+                                child.childId(), "C.A", Side.BUY, !shard.a.cancels.contains(child), false, 0))
+                        .toList(),
+                0,
+                0);
+
+        assertThat(shard.order(orders.get(0)).isFinal()).isTrue();
         assertThat(health().trouble()).isNull();
     }
 
