@@ -54,6 +54,14 @@ class OverloadTest {
             assertThat(server.front.submitted).hasSize(3);
             assertThat(server.call("DELETE", "/v1/orders/K1", ALICE, "").statusCode())
                     .isEqualTo(202);
+            assertThat(server.call("DELETE", "/v1/orders", ALICE, "").statusCode())
+                    .isEqualTo(202);
+            assertThat(server.call("DELETE", "/v1/orders?contract=C0&clientOrderId=a", ALICE, "")
+                            .statusCode())
+                    .isEqualTo(202);
+            assertThat(server.call("PUT", "/v1/leases/bot", ALICE, "{\"ttlMs\":1000}")
+                            .statusCode())
+                    .isEqualTo(200);
             assertThat(server.call("PUT", "/v1/admin/kills", OPERATOR, "{\"scope\":\"desk\",\"on\":true}")
                             .statusCode())
                     .isEqualTo(200);
