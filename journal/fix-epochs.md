@@ -14,7 +14,7 @@ messages with the same ClOrdID and an earlier or equal SendingTime. It also kept
 `RandomEnginesTest` runs two engines with clocks that tick every 1 to 1,000 ms and are set back and forth. They reconnect by replay, reset or cursor, while their bytes and the routers' calls are lost or held up.
 `Promises` records what each answer promised, and checks it against the ledger. The leader in it is a stand-in around the real ledger, so `SessionEpochTest` checks the real one.
 
-On the old design 97 of 100 seeds failed. The table counts seeds, and a seed can fail in several ways.
+On the old design, 97 of 100 seeds of its first version failed. The table counts seeds, and a seed can fail in several ways.
 
 | Broken promise | Seeds |
 |---|--:|
@@ -48,6 +48,7 @@ The other answer is BusinessMessageReject with reason 1, Unknown ID, and it is j
 ### Long replays
 
 With no quota, refusals no longer wait. But a session stopped reading at 1,000 unanswered requests, so a cancel still waited behind replacements that were over their rate. It now reads on, holds up to 10,000, and refuses the rest.
+On real processes that shared three cores, a cancel behind 4,000 refused replacements was confirmed 0.25 s after the replay was sent, and the last refusal came after 22 s. With a clock that ticks every 100 ms, 0 of 40 orders that followed "unknown" were called stale, against 34 of 40 on 0.4.0. Each is one run.
 
 ## What the test found in the new design
 
@@ -58,6 +59,7 @@ Tombstones had done two more jobs than we knew. Epochs stop calls, and a replay 
 | A replay rejected one copy of an order and then entered the next. | `ReplayRefusals` binds the rest of that replay. |
 | A crash between the two copies lost that (seed 4465). We had seen the window, and wrongly judged it too narrow to matter. | The checkpoint stays before the first until the whole replay is answered. |
 | A cancel got reason 1 for the name of an unanswered replacement, which a replay then applied (seeds 1548 and 1984). | A name that was only traced through another request gets reason 0, which promises nothing. |
+| A replacement named a lapsed name, so a later one passed it. In the replay the name served again, and it undid the later one (seed 5849). | Such a replay must be known to follow the order's last amendment. |
 
 Three more came from reading, and are in `UnknownNameTest`.
 

@@ -9,7 +9,8 @@ import java.util.Set;
 
 /**
  * Places a replacement that is sent again with PossResend among its order's others. It has no number or OrigSendingTime
- * from its first sending, when it may have been refused unseen, and followed by one that was saved.
+ * from its first sending, when it may have been refused unseen, and followed by one that was saved. A replayed one needs
+ * this only if it names a refused request. Its first connection may have let that name lapse, and let later ones go ahead.
  */
 final class ResentReplacements {
     /** Enough for the two ClOrdIDs of each request that a session can have unanswered. */
@@ -34,15 +35,19 @@ final class ResentReplacements {
 
     /** Whether it is known to follow the order's last amendment, or else has a date of its own. Ask in the order sent. */
     boolean followsLast(ApplicationRequest.Replace message, Order order) {
-        if (message.origin().replayed() || !message.origin().resent()) {
+        if (!message.origin().resent()) {
             return true;
         }
         note(order, message.target().clOrdId());
         boolean follows = order.amendments().isEmpty()
                 || earlier.contains(keyOf(order, lastIdOf(order)))
-                || wasDecidedAfterLast(message, order);
+                || (message.origin().replayed() ? namesOutright(message, order) : wasDecidedAfterLast(message, order));
         note(order, message.origin().id());
         return follows;
+    }
+
+    private static boolean namesOutright(ApplicationRequest.Replace message, Order order) {
+        return message.target().orderId() != null || order.answersTo(keyOf(order, message.target().clOrdId()));
     }
 
     /** An engine may stamp the copy anew, so only a TransactTime from before this session says anything. */
