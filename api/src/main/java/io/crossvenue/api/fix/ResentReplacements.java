@@ -47,7 +47,8 @@ final class ResentReplacements {
     }
 
     private static boolean namesOutright(ApplicationRequest.Replace message, Order order) {
-        return message.target().orderId() != null || order.answersTo(keyOf(order, message.target().clOrdId()));
+        return message.target().orderId() != null
+                || order.answersTo(keyOf(order, message.target().clOrdId()));
     }
 
     /** An engine may stamp the copy anew, so only a TransactTime from before this session says anything. */
