@@ -299,7 +299,7 @@ public abstract class AdapterContract {
                 .await(StatusPage.class, page -> page.requestId().equals("L1"))
                 .children();
         assertEquals(
-                List.of(List.of("A-1", false, 60L)),
+                List.of(List.of("A-1", false, 60_00L)),
                 listed.stream()
                         .map(each -> List.of(each.childId(), each.open(), each.filled()))
                         .toList(),
