@@ -46,7 +46,7 @@ After one plan, `up` took about 100 s to exit. It waited for two process ids tha
 | 11005715 | `fill-after-expiry` | [Fixed](bugs/expiry-timer-after-slow-clocks.md) |
 | 11008460 | `price-passed-over` | [Fixed later](bugs/waiting-order-holds-its-whole-leg.md) |
 | 11009365 | `correction-missed` | [Fixed](bugs/corrections-wait-behind-settlements.md) |
-| 11007501 | `last-word-undone` | All three clocks were wrong, and the leader's was 282 s slow when it saved the later amendment. That was stored with the slow date, so a held-up one looked newer. Storing no date before the log's clock would narrow this. |
+| 11007501 | `last-word-undone` | All three clocks were wrong, and the leader's was 282 s slow when it saved the later amendment. That was stored with the slow date, so a held-up one looked newer. That is outside the [assumptions](../docs/promises.md), so [the check now knows them](simulator-draws.md#two-seeds-of-040). |
 | 11005270 | `not-recovered` | [The simulated operator stops too early](stricter-audit.md#one-in-which-the-simulated-operator-stops-too-early) |
 | 11006460 | `price-passed-over` | Probably the check: a child was stuck past its order's time on a venue whose status lags, and ended `rejected`. Only `lost` is excused. |
 | 11007886 | `price-passed-over` | Probably the check: a share waited for an earlier order's child, and then did better elsewhere. That is excused only after a step aside. |

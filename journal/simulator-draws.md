@@ -20,3 +20,12 @@ And the audit takes a trader who is cut off for longer than the retention for a 
 **Still not drawn.** A vouch that is false, or `--accept-loss`. A held-up kill, placement or edit of the desk. Anything in the HTTP and FIX ports.
 
 **Seeds.** 8400001 to 8400600 passed at d0b07cc2. So did 620 others in a copy that drew these four to seven times as often. None found a bug.
+
+## Two seeds of 0.4.0
+
+**11005270** was the simulated operator's fault: [it stopped reading the status](stricter-audit.md#one-in-which-the-simulated-operator-stops-too-early).
+
+**11007501** had all three clocks wrong, and the promises say that a held-up amendment can then follow a later one. The campaign still draws such clocks, and still
+sends the held-up amendment. But `last-word-undone` is not raised if, when the later one was saved, most of that shard's clocks were wrong and one was slow.
+Drawing fewer wrong clocks was the other way, and would have lost the checks of expiry that need them.
+At `c25d10c0` the seed fails without this and passes with it, with the same fingerprint. By 0.4.0 its course had changed, and it passed anyway.

@@ -79,6 +79,6 @@ Of campaign seeds 9300001 to 9301200 at `7a802f04`, 1,198 passed. The other two 
 
 ## One in which the simulated operator stops too early
 
-Seed 11005270 fails `not-recovered` at `6025e571` and at `eaf23333`, and still does. An operator vouched for a recovery without router 0, and emptied its folder. Another fault then put back a disk from before the vouch.
-The router refuses that folder, as it must, and its status says to start it on an empty one. But `Vouch` reads that status only for a router that it brought back with its folder, so nobody obeys.
-The mend is to go on reading it after any vouch. That changes the course of other seeds, and there was no time to check them, so nothing was changed.
+Seed 11005270 failed `not-recovered` from `6025e571` to 0.4.0. An operator vouched for a recovery without router 0, and emptied its folder. Another fault then put back a disk from before the vouch.
+The router refuses that folder, as it must, and its status says to start it on an empty one. But `Vouch` read that status only for a router that it brought back with its folder, so nobody obeyed.
+It now goes on reading it after any vouch, until the traders have left. With that mend alone on 0.4.0, the operator empties the folder at 5.5 s, and the seed passes.

@@ -117,7 +117,7 @@ final class FaultRecord {
             all.add(isSound(router) ? Objects.requireNonNull(router.running()) : router);
             all.add(isPaused(router));
             all.add(router.losses());
-            all.add(skewMicros(router));
+            all.add(router.skewMicros());
         }
         return all;
     }
@@ -132,7 +132,7 @@ final class FaultRecord {
 
     private void noteSlowClocks() {
         for (SimRouter router : cluster.routers) {
-            if (skewMicros(router) < 0
+            if (router.skewMicros() < 0
                     && wereSlow.add(router)
                     && wereSlow.size() == cluster.membership().replicas() / 2 + 1) {
                 line("mostWereSlow", lookedAt);
@@ -191,9 +191,9 @@ final class FaultRecord {
 
     private boolean hasSlowClocks(List<SimRouter> replicas) {
         long right = replicas.stream()
-                .filter(router -> isSound(router) && skewMicros(router) == 0)
+                .filter(router -> isSound(router) && router.skewMicros() == 0)
                 .count();
-        return right <= replicas.size() / 2 && replicas.stream().anyMatch(router -> skewMicros(router) < 0);
+        return right <= replicas.size() / 2 && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
     }
 
     private boolean mayHoldUp(Machine venue) {
@@ -208,11 +208,6 @@ final class FaultRecord {
 
     private static boolean isSound(SimRouter router) {
         return router.awake() && !router.machine().disk().impaired();
-    }
-
-    private static long skewMicros(SimRouter router) {
-        Incarnation running = router.running();
-        return running == null ? 0 : running.host.skewMicros();
     }
 
     private ObjectNode line(String event, long t) {

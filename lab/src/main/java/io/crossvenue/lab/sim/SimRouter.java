@@ -326,4 +326,10 @@ final class SimRouter {
         }
         world.schedule(RESTART_NS, this::start);
     }
+
+    /** How far its wall clock is ahead; 0 while it is down. */
+    long skewMicros() {
+        Incarnation now = running();
+        return now == null ? 0 : now.host.skewMicros();
+    }
 }

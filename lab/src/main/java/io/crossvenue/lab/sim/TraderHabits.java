@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
@@ -214,15 +215,18 @@ final class TraderHabits implements FrontDialer.Habits {
         OrderRef ref = new OrderRef.ById(order.id());
         Function<String, Amendment> named = name -> new Amendment(
                 order.key().clientOrderId() + name, order.submitted().size(), 0);
-        BiConsumer<Timing, Timing> release = (held, later) -> soon(channel -> channel.call(
+        BiConsumer<Timing, Timing> release = (held, later) -> {
+            boolean promised = !mostClocksWrong(order);
+            soon(channel -> channel.call(
                 front -> front.amend(trader, ref, named.apply(".held"), held)
                         .thenApply(saved -> front.clockMicros() > later.date().latestMicros()),
                 clocksRanOn -> {
-                    if (clocksRanOn) {
+                    if (clocksRanOn && promised) {
                         checker.lastWordUndone(order);
                     }
                 },
                 refusal -> world.count(Whim.HELD_UP_AMENDMENT)));
+};
         Consumer<Timing> overtake = held -> soon(channel -> channel.call(
                 front -> {
                     Timing later = front.now();
@@ -236,6 +240,13 @@ final class TraderHabits implements FrontDialer.Habits {
                 },
                 refusal -> world.count(Whim.AMENDMENT_REFUSED)));
         soon(channel -> channel.call(front -> CompletableFuture.completedFuture(front.now()), overtake, refusal -> {}));
+    }
+
+    /** The last word is promised only while a majority of the shard's clocks are right. A slow leader's date then stands. */
+    private boolean mostClocksWrong(Order order) {
+        List<SimRouter> replicas = cluster.replicasOf(OrderIds.shardOfContract(order.key().contract(), cluster.membership().shards()));
+        return replicas.stream().filter(router -> router.skewMicros() != 0).count() > replicas.size() / 2
+                && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
     }
 
     /** Past its retention a repeat is a new order, so once that is short, only {@link ShortRetention} repeats. */

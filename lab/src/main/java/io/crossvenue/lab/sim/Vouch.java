@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
 /**
  * In some seeds a router dies while others reboot, and an operator vouches for a recovery without it. The others keep
  * their disks, so the vouch is true, and every promise must still hold. The operator then lifts the kill switch, and
- * empties the dead router's folder, at once or when its status says so.
+ * empties the dead router's folder, at once or whenever its status says so: a later fault may put an old folder back.
  */
 final class Vouch {
     /** Each is counted when it really happens. */
@@ -91,7 +91,6 @@ final class Vouch {
         if (recovered && vouched && random.nextBoolean()) {
             tell(Happening.BACK_WITH_ITS_FOLDER, dead.machine().name());
             back.run();
-            emptyWhenTold(dead);
         } else if (recovered || world.nowNs() > patienceEndsNs) {
             dead.tamper(Storage::erase);
             back.run();
@@ -108,6 +107,10 @@ final class Vouch {
                 }
             });
             world.schedule(POLL_NS, () -> attend(dead, rebooted, back, patienceEndsNs));
+            return;
+        }
+        if (vouched) {
+            emptyWhenTold(dead);
         }
     }
 
@@ -119,6 +122,8 @@ final class Vouch {
                 router.tamper(Storage::erase);
                 restart.run();
             });
+        }
+        if (router.forgetful() || !checker.haveTradersLeft()) {
             world.schedule(POLL_NS, () -> emptyWhenTold(router));
         }
     }
