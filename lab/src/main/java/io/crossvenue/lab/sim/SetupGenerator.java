@@ -82,9 +82,11 @@ public final class SetupGenerator {
         boolean burst = base.events().isEmpty()
                 && base.durationSec() > 2 * RareFaults.BURST_AT_SEC
                 && random.nextDouble() < 0.05;
+        List<String> events = new ArrayList<>();
+        base.source().path("events").forEach(event -> events.add(event.toString()));
         if (burst) {
-            sets.add("events=[{atSec: " + RareFaults.BURST_AT_SEC + ", do: burst, contract: " + Scenario.contractName(0)
-                    + ", orders: 150, withinMs: 20, side: buy}]");
+            events.add("{atSec: " + RareFaults.BURST_AT_SEC + ", do: burst, contract: " + Scenario.contractName(0)
+                    + ", orders: 150, withinMs: 20, side: buy}");
         }
         base.venueNames().forEach(this::drawTerms);
         QueueLimits queue = burst ? new QueueLimits(40, 90, 90, 100, 1_000) : QueueLimits.DEFAULT;
@@ -100,6 +102,10 @@ public final class SetupGenerator {
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".reduces", true));
+        Hardships.draw(base, seed, sets, events);
+        if (!events.isEmpty()) {
+            sets.add("events=" + events);
+        }
         return new Setup(
                 ScenarioFile.of(base.source(), sets),
                 closelyPaced ? Policy.CLOSELY_PACED : policy,

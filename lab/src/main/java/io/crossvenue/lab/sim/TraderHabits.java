@@ -1,12 +1,12 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -218,15 +218,16 @@ final class TraderHabits implements FrontDialer.Habits {
         BiConsumer<Timing, Timing> release = (held, later) -> {
             boolean promised = !mostClocksWrong(order);
             soon(channel -> channel.call(
-                front -> front.amend(trader, ref, named.apply(".held"), held)
-                        .thenApply(saved -> front.clockMicros() > later.date().latestMicros()),
-                clocksRanOn -> {
-                    if (clocksRanOn && promised) {
-                        checker.lastWordUndone(order);
-                    }
-                },
-                refusal -> world.count(Whim.HELD_UP_AMENDMENT)));
-};
+                    front -> front.amend(trader, ref, named.apply(".held"), held)
+                            .thenApply(
+                                    saved -> front.clockMicros() > later.date().latestMicros()),
+                    clocksRanOn -> {
+                        if (clocksRanOn && promised) {
+                            checker.lastWordUndone(order);
+                        }
+                    },
+                    refusal -> world.count(Whim.HELD_UP_AMENDMENT)));
+        };
         Consumer<Timing> overtake = held -> soon(channel -> channel.call(
                 front -> {
                     Timing later = front.now();
@@ -244,7 +245,8 @@ final class TraderHabits implements FrontDialer.Habits {
 
     /** The last word is promised only while a majority of the shard's clocks are right. A slow leader's date then stands. */
     private boolean mostClocksWrong(Order order) {
-        List<SimRouter> replicas = cluster.replicasOf(OrderIds.shardOfContract(order.key().contract(), cluster.membership().shards()));
+        List<SimRouter> replicas = cluster.replicasOf(OrderIds.shardOfContract(
+                order.key().contract(), cluster.membership().shards()));
         return replicas.stream().filter(router -> router.skewMicros() != 0).count() > replicas.size() / 2
                 && replicas.stream().anyMatch(router -> router.skewMicros() < 0);
     }

@@ -1,0 +1,185 @@
+package io.crossvenue.lab.sim;
+
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.random.Streams;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.random.RandomGenerator;
+
+/**
+ * Draws the ways in which real venues and markets are harder than a scenario's, as settings and events of that scenario.
+ * Each kind has a random stream of its own, so a seed that does not draw it runs as it would if the kind did not exist.
+ */
+final class Hardships {
+    enum Kind {
+        FEED_AHEAD_OF_REPORTS(0.12),
+        OFFERS_THAT_CANNOT_BE_TRADED(0.12),
+        FAR_VENUES_IN_A_RUNNING_MARKET(0.08),
+        TIGHT_LIMITS_BESIDE_A_STANDING_BOOK(0.04),
+        CANCEL_ON_DISCONNECT(0.04),
+        CANCEL_BY_HAND(0.08);
+
+        private final double shareOfSeeds;
+
+        Kind(double shareOfSeeds) {
+            this.shareOfSeeds = shareOfSeeds;
+        }
+    }
+
+    private final Scenario base;
+    private final RandomGenerator random;
+    private final List<String> sets;
+    private final List<String> events;
+
+    private Hardships(Scenario base, RandomGenerator random, List<String> sets, List<String> events) {
+        this.base = base;
+        this.random = random;
+        this.sets = sets;
+        this.events = events;
+    }
+
+    /** Adds to the seed's {@code --set} assignments, and to its events, which are in YAML. */
+    static void draw(Scenario base, long seed, List<String> sets, List<String> events) {
+        for (Kind kind : Kind.values()) {
+            RandomGenerator random = Streams.of(seed, "draw-" + kind.name());
+            if (random.nextDouble() < kind.shareOfSeeds) {
+                new Hardships(base, random, sets, events).add(kind);
+            }
+        }
+    }
+
+    private void add(Kind kind) {
+        switch (kind) {
+            case FEED_AHEAD_OF_REPORTS -> someVenues().forEach(this::lagReports);
+            case OFFERS_THAT_CANNOT_BE_TRADED -> showPhantoms();
+            case FAR_VENUES_IN_A_RUNNING_MARKET -> runPrices();
+            case TIGHT_LIMITS_BESIDE_A_STANDING_BOOK -> tightenLimits();
+            case CANCEL_ON_DISCONNECT -> disconnect();
+            case CANCEL_BY_HAND -> cancelByHand();
+        }
+    }
+
+    private void lagReports(String venue) {
+        set(venue, "reportLagMs", pick(5, 30, 60, 150));
+    }
+
+    private void showPhantoms() {
+        String venue = anyVenue();
+        if (random.nextBoolean()) {
+            lagReports(venue);
+        }
+        for (int left = random.nextInt(1, 9); left > 0; left--) {
+            event(
+                    anyTime(),
+                    "do: phantom, venue: %s, contract: %s, side: %s, size: %d, forSec: %s",
+                    random.nextBoolean() ? venue : anyVenue(),
+                    busyContract(),
+                    pick("buy", "sell"),
+                    pick(1, 100, 5_000),
+                    pick(0.3, 2.0, 8.0));
+        }
+    }
+
+    /** News moves every price a cent at a time, while the desk chases it. */
+    private void runPrices() {
+        for (String venue : someVenues()) {
+            int medianMs = pick(20, 45, 70);
+            set(venue, "latencyMs", "{median: " + medianMs + ", p99: " + medianMs * 3 / 2 + "}");
+            set(venue, "feedLagMs", medianMs * 4 / 3);
+        }
+        if (random.nextBoolean()) {
+            sets.add("orders.workForMs=400");
+        }
+        boolean up = random.nextBoolean();
+        int gapMs = pick(125, 250);
+        int steps = random.nextInt(4, 17);
+        double fromSec = anyTime() / 2;
+        for (int step = 0; step < steps; step++) {
+            event(
+                    fromSec + step * gapMs / 1e3,
+                    "do: jump, contracts: %d, by: '%s'",
+                    base.contracts(),
+                    up ? "0.01" : "-0.01");
+        }
+        event(
+                fromSec,
+                "do: burst, contract: C0, orders: %d, withinMs: %d, side: %s, iocShare: 1, reach: ['0.01', '0.06']",
+                pick(10, 60),
+                steps * gapMs,
+                up ? "buy" : "sell");
+    }
+
+    private void tightenLimits() {
+        stand();
+        base.venueNames().forEach(venue -> {
+            set(venue, "messagesPerSec", pick(2, 3, 5) * usualPerSec());
+            if (random.nextBoolean()) {
+                set(venue, "queriesPerSec", usualPerSec() / 2);
+            }
+        });
+    }
+
+    private void disconnect() {
+        stand();
+        for (String venue : someVenues()) {
+            set(venue, "cancelOnDisconnect", true);
+            if (random.nextBoolean()) {
+                set(venue, "queriesPerSec", usualPerSec() / 2);
+            }
+            event(anyTime(), "do: venueCut, venue: %s, forSec: %s", venue, pick(0.01, 0.5));
+        }
+    }
+
+    private void cancelByHand() {
+        for (int left = random.nextInt(1, 5); left > 0; left--) {
+            event(anyTime(), "do: cancelByHand, venue: %s", anyVenue());
+        }
+    }
+
+    /** A book of five or fifteen seconds' orders, far from the market, which is cancelled when the time is over. */
+    private void stand() {
+        if (base.standing() == null) {
+            sets.add("standing={orders: " + pick(5, 15) * usualPerSec()
+                    + ", skew: 0.8, reach: ['-0.20', '-0.05'], lifeSec: 300}");
+        }
+    }
+
+    private long usualPerSec() {
+        return Math.max(30, Math.round(base.orders().perSec()));
+    }
+
+    private void set(String venue, String key, Object value) {
+        sets.add("venues." + venue + "." + key + "=" + value);
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void event(double atSec, String keys, Object... values) {
+        events.add(String.format(Locale.ROOT, "{atSec: %.3f, %s}", atSec, String.format(Locale.ROOT, keys, values)));
+    }
+
+    private double anyTime() {
+        return random.nextDouble() * base.durationSec();
+    }
+
+    private String busyContract() {
+        return Scenario.contractName(random.nextInt(Math.min(3, base.contracts())));
+    }
+
+    private String anyVenue() {
+        return base.venueNames().get(random.nextInt(base.venues().size()));
+    }
+
+    /** One at least. */
+    private List<String> someVenues() {
+        List<String> some = new ArrayList<>(base.venueNames());
+        String kept = anyVenue();
+        some.removeIf(venue -> !venue.equals(kept) && random.nextBoolean());
+        return some;
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}
