@@ -129,7 +129,11 @@ final class VenueFacts {
 
     /** Whether it can be told to refuse a child that arrives late. */
     boolean stopsLateArrivals() {
-        return exactExpiry || finality.equals("deadline");
+        return exactExpiry || hasDeadlines();
+    }
+
+    boolean hasDeadlines() {
+        return finality.equals("deadline");
     }
 
     boolean takesExpiries() {

@@ -53,6 +53,8 @@ class PriceCheckTest {
                 named(
                         "the status lagged only after its child was lost",
                         alderBecomes(6_600, 1_500, losesChild("0.50", 100, 0))),
+                named("a far venue could have ruled its lost child out in time", losesChildFarAway("deadline", 499)),
+                named("a far ordered venue needed one round trip for that", losesChildFarAway("ordered", 998)),
                 named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
                 named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
                 named(
@@ -105,6 +107,7 @@ class PriceCheckTest {
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
                 named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
                 named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
+                named("its time was up before a far venue could rule a lost child out", losesChildFarAway("deadline", 500)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -229,6 +232,11 @@ class PriceCheckTest {
                 .venue(sentMs, "birch", "order", "N-1", keys)
                 .done(7_000, "birch", "N-1", "cancelled")
                 .report(7_001, "N", "cancelled", 0);
+    }
+
+    private static RunRecords losesChildFarAway(String finality, long roundTripMs) {
+        String state = "'finality':'%s','expiry':'none','roundTripMicros':%d".formatted(finality, 1_000 * roundTripMs);
+        return losesChild(alder(finality, 0).line("venues/alder.jsonl", 0, "state", state), "0.50", 100);
     }
 
     private static RunRecords colleagueLeaves() {
