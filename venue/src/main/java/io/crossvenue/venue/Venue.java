@@ -164,6 +164,11 @@ public final class Venue {
         return engine.tradesOf(childId);
     }
 
+    /** Whether a child that had entered by this true time has since been cancelled by hand. */
+    public boolean cancelledByHandOneFrom(long micros) {
+        return engine.cancelledByHandFromMicros() <= context.clock().fromTrue(micros);
+    }
+
     public VenueStats stats() {
         return new VenueStats(
                 feed.updates(),

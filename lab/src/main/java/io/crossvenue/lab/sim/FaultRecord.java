@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  *       and linked, leaving out a router in its {@link Displacement}; or it had a slow clock, and no majority of right ones.
  *   <li>{@code mostWereSlow}: by now, as many clocks have been slow as make a shard's majority.
  *   <li>{@code heldUp}: {@code venue, from}. Until now, some router was paused or cut off from the venue.
- *   <li>{@code killSwitch}: an operator began to turn one on.
+ *   <li>{@code killSwitch}: an operator began to turn one on, or the desk rightly stopped for a cancel by hand.
  * </ul>
  */
 final class FaultRecord {
@@ -101,6 +101,19 @@ final class FaultRecord {
             line("killSwitch", lookedAt);
         }
         lookedAt = now;
+    }
+
+    /** From when all routers have surely been in touch without a break. It is not yet so if that time is still to come. */
+    long routersInTouchFromMicros() {
+        boolean inTouch = cluster.routers.stream()
+                .allMatch(router -> takesPart(router)
+                        && cluster.routers.stream().allMatch(other -> router.machine().linkedTo(other.machine())));
+        return (inTouch ? changedAt : lookedAt) + RECOVERY_MICROS;
+    }
+
+    /** The routers have turned the desk's kill switch on, as they had to. */
+    void deskStopped() {
+        line("killSwitch", lookedAt);
     }
 
     void writeTo(Path file) throws IOException {

@@ -55,7 +55,8 @@ import org.jspecify.annotations.Nullable;
  *       That request did not do what it promises.
  *   <li>{@code bug-branch}: The ledger refused the planner's child or a logged command, a call failed on a leader, a
  *       replica's state differed, a venue seemed to contradict itself, a peer's message was malformed, or the desk
- *       stopped for lost history although none was lost and nobody vouched.
+ *       stopped for lost history although none was lost, nobody vouched, and no child that was cancelled by hand had been
+ *       live while a router was out of touch.
  *   <li>{@code restore-traded}: After the audit, up to a quarter of a campaign's seeds restore all disks from a copy
  *       made during their faults. A cluster that had forgotten an order did not stop, left a child live or, with one
  *       shard, sent a child. Or a router that then got its earlier disk back showed that order again.
@@ -83,7 +84,7 @@ final class InvariantChecker {
     private final Set<String> submittedUnderKill = new HashSet<>();
     private final HoldingsCheck holdings = new HoldingsCheck();
     private boolean ordersExpire;
-    private boolean vouched;
+    private boolean stopIsRight;
     private boolean tradersLeft;
     private @Nullable Kill kill;
     private boolean halted;
@@ -113,7 +114,12 @@ final class InvariantChecker {
 
     /** A vouch stops the desk for lost history, whether or not any was lost. It excuses no earlier stop. */
     void vouched(long historyLostSoFar) {
-        vouched |= historyLostSoFar == 0;
+        stopIsRight |= historyLostSoFar == 0;
+    }
+
+    /** The desk has just stopped for the first time, and could not have told a cancel by hand from a forgotten one. */
+    void stoppedInDoubt() {
+        stopIsRight = true;
     }
 
     /** Every router has been stopped for a restore. From then on the archives must agree only with each other. */
@@ -236,7 +242,7 @@ final class InvariantChecker {
     /** Call it last. With {@code quiesced}, every finished order has had time to reach the archives. */
     Violations findings(Map<String, Long> counts, boolean quiesced) {
         BUGS.stream()
-                .filter(branch -> !vouched || branch != RouterEvent.HISTORY_LOST)
+                .filter(branch -> !stopIsRight || branch != RouterEvent.HISTORY_LOST)
                 .map(Host::nameOf)
                 .filter(counts::containsKey)
                 .forEach(name -> violations.add("bug-branch", name + " was reached"));

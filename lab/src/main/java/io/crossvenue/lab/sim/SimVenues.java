@@ -99,6 +99,11 @@ final class SimVenues {
                 .toList();
     }
 
+    /** Whether a child that had reached its venue by this time has since been cancelled by hand. */
+    boolean cancelledByHandOneFrom(long micros) {
+        return venues.values().stream().anyMatch(running -> running.venue.cancelledByHandOneFrom(micros));
+    }
+
     void play(String name, VenueEvent event) {
         Venue venue = Objects.requireNonNull(venues.get(name)).venue;
         venue.loop().execute(() -> venue.play(event));

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.audit.Violations;
@@ -50,6 +51,7 @@ public final class Simulation {
     private final Restore restore;
     private final Loop desk;
     private final FaultRecord faults;
+    private boolean stopped;
 
     private Simulation(Setup setup) {
         this.setup = setup;
@@ -169,10 +171,22 @@ public final class Simulation {
         CompletableFuture<Void> finished = floor.trade(startMicros);
         BooleanSupplier over = () -> {
             faults.look();
+            judgeFirstStop();
             return finished.isDone() || checker.sawHalt();
         };
         for (int second = 1; !world.runUntil(over, SLICE); second++) {
             progress.accept(second + " s: " + floor.tally().progress());
+        }
+    }
+
+    /** A cancel by hand may stop the desk only if the routers have not all been in touch since its child was sent. */
+    private void judgeFirstStop() {
+        if (!stopped && world.countOf(RouterEvent.HISTORY_LOST) > 0) {
+            stopped = true;
+            if (cluster.venues.cancelledByHandOneFrom(faults.routersInTouchFromMicros())) {
+                checker.stoppedInDoubt();
+                faults.deskStopped();
+            }
         }
     }
 

@@ -74,6 +74,10 @@ public final class ChildHistory {
         return fills.stream().filter(fill -> fill.atMicros() <= micros).toList();
     }
 
+    public long enteredMicros() {
+        return enteredMicros;
+    }
+
     long endedMicros() {
         return endedMicros;
     }

@@ -49,6 +49,7 @@ public final class Engine {
     private List<EngineReport> arrivalReports = new ArrayList<>();
     private long lastArrival;
     private long lastFill;
+    private long cancelledByHandFromMicros = Long.MAX_VALUE;
 
     /** {@code unasked} gets the reports that answer no request, such as a resting child's fill. */
     public Engine(
@@ -87,6 +88,11 @@ public final class Engine {
             }
         }
         return trades;
+    }
+
+    /** When the oldest child that has been cancelled by hand entered, on the venue's clock. Never is the highest long. */
+    public long cancelledByHandFromMicros() {
+        return cancelledByHandFromMicros;
     }
 
     public int openCount() {
@@ -222,6 +228,7 @@ public final class Engine {
         if (!context.inForce().halted()) {
             open.values().stream().filter(which).findFirst().ifPresent(child -> {
                 recorder.cancelByHand(child);
+                cancelledByHandFromMicros = Math.min(cancelledByHandFromMicros, child.history().enteredMicros());
                 unasked.accept(child, withdraw(child, Reason.REQUESTED));
             });
         }
