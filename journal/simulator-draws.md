@@ -29,3 +29,37 @@ And the audit takes a trader who is cut off for longer than the retention for a 
 sends the held-up amendment. But `last-word-undone` is not raised if, when the later one was saved, most of that shard's clocks were wrong and one was slow.
 Drawing fewer wrong clocks was the other way, and would have lost the checks of expiry that need them.
 At `c25d10c0` the seed fails without this and passes with it, with the same fingerprint. By 0.4.0 its course had changed, and it passed anyway.
+
+## Harder venues and markets
+
+**The gap.** Tests from outside found wrong prices and late fills that 13,000 seeds had not. The simulated venues were kinder than real ones: a feed was never ahead of
+a report, all that was shown could be traded, and no seed had a standing book.
+
+**Added** (`Hardships`). Each is a set of scenario settings and events, so a failed seed prints them, and they can be pasted into a plain scenario.
+The last two columns are from runs in which every seed drew that kind alone.
+
+| Draw | Share of seeds | Failed before the fixes, of seeds 1 to 60 | Failed after them, of 1001 to 1150 |
+|---|--:|--:|--:|
+| Reports lag the feed by 5 to 150 ms | 12% | 0 | not run |
+| Up to eight offers that cannot be traded | 12% | 0 | 0 |
+| Venues 20 to 70 ms away while prices run, in half of them with 400 ms to work | 8% | 1 `price-passed-over` | 0 |
+| A standing book under limits of 60 to 150 messages a second | 4% | 3 `fill-after-expiry` | 0 |
+| A standing book at venues that cancel on disconnect, and a cut | 4% | 0 | not run |
+| Up to four cancels by hand | 8% | 46 stopped the desk | 4, see below |
+
+**How to show an offer that cannot be traded.** A fault that makes a child miss was the first idea. But the size would then be in the book, the venue would record it as
+a best price, and the audit would need an excuse for passing it over. So the `phantom` event adds size to the feed alone. It writes no `state` line either, since each of those
+excuses bad prices for three seconds.
+
+**A wrong guess.** I expected phantom offers to fail at once on the router that chased them. They did not: the audit blames a price only on a venue that the order never tried,
+and only if it stood still for the order's whole life, which is rare in a moving market. The scripted test is what holds that fix.
+
+**Two checks are looser.**
+
+- Seed 171 lost two children on a `deadline` venue whose status lags by 300 ms, in orders with 400 ms to work. The price check took their size as free once the lag had passed.
+  But "not found" is final there only after the last time of entry, 75 ms in that run, and the answer must travel too. It now allows a round trip for each. Reading the last time
+  of entry from the record would be exact, but the router chooses that time, and no router's word may count.
+- The four seeds above stopped the desk for a cancel by hand, each after a router had been out of touch. [The manual](../docs/lost-history.md#a-cancel-made-at-the-venue) says that it may.
+  So the first stop is no bug if a child that was cancelled by hand had entered before all routers had been in touch for a second.
+
+**Not drawn.** Fractional sizes, to which the router does not route yet. Balances, limits on sessions, and resolutions.

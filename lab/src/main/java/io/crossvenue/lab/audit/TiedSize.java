@@ -56,7 +56,8 @@ final class TiedSize {
         if (done == null) {
             return Spans.FOR_EVER;
         } else if (done.status.equals("lost")) {
-            // A deadline venue can rule a child out only after its last time of entry, which must allow for a round trip.
+            // A deadline venue can rule a child out only after its last time of entry, which must allow for a round
+            // trip.
             long roundTrips = venue.hasDeadlines() ? 2 : 1;
             return child.order.t + venue.statusLagAt(child.order.t) + roundTrips * venue.roundTripMicros();
         }

@@ -107,7 +107,8 @@ final class FaultRecord {
     long routersInTouchFromMicros() {
         boolean inTouch = cluster.routers.stream()
                 .allMatch(router -> takesPart(router)
-                        && cluster.routers.stream().allMatch(other -> router.machine().linkedTo(other.machine())));
+                        && cluster.routers.stream()
+                                .allMatch(other -> router.machine().linkedTo(other.machine())));
         return (inTouch ? changedAt : lookedAt) + RECOVERY_MICROS;
     }
 

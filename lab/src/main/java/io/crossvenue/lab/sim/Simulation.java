@@ -1,6 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.router.RouterEvent;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.audit.Violations;
@@ -10,6 +9,7 @@ import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.World;

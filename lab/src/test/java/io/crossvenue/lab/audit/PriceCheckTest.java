@@ -107,7 +107,9 @@ class PriceCheckTest {
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
                 named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
                 named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
-                named("its time was up before a far venue could rule a lost child out", losesChildFarAway("deadline", 500)),
+                named(
+                        "its time was up before a far venue could rule a lost child out",
+                        losesChildFarAway("deadline", 500)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",

@@ -228,7 +228,8 @@ public final class Engine {
         if (!context.inForce().halted()) {
             open.values().stream().filter(which).findFirst().ifPresent(child -> {
                 recorder.cancelByHand(child);
-                cancelledByHandFromMicros = Math.min(cancelledByHandFromMicros, child.history().enteredMicros());
+                cancelledByHandFromMicros =
+                        Math.min(cancelledByHandFromMicros, child.history().enteredMicros());
                 unasked.accept(child, withdraw(child, Reason.REQUESTED));
             });
         }
