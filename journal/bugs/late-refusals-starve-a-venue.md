@@ -11,3 +11,7 @@
 **What stays.** Any reply ends a venue's silence, even a late one from before the stall. That is why so large a backlog built up.
 
 **Test.** `SickVenueTest.refusalsThatAreReportedLateDoNotKeepOrdersFromAVenueThatHasRecovered`.
+
+**A second bug in the same burst.** In seed 8106 one of the refused messages was a cancel. Nothing was sent about that child for 3.6 s, and it filled 3.1 s after its expiry.
+A refused cancel was repeated only after a query, whose time follows the recent trips, and those had probably grown with the stall. A cancel that is refused for its rate is now queued again at once.
+`SickVenueTest.aCancelThatIsRefusedForItsRateGoesAgainAsSoonAsThereIsRoom` shows it.

@@ -60,6 +60,14 @@ final class ChildCancels {
         awaitContact = written.stream().anyMatch(ChildWatch::awaitsCancel);
     }
 
+    /** The cancel goes again without waiting for a query, which the trips of a stall can put off for seconds. */
+    void refusedForRate(ChildWatch watch) {
+        if (watch.cancelSentNs != ChildWatch.NEVER && watch.awaitsCancel()) {
+            listener.count(RoutingEvent.CANCEL_REPEATED);
+            enqueue(watch);
+        }
+    }
+
     /** Our cancel overtook the child, or was refused or lost, unless this news is simply older. */
     void stillWorks(ChildWatch watch, boolean justArrived) {
         boolean ordered = poller.finality.today == Finality.ORDERED && watch.leftUnder == Finality.ORDERED;

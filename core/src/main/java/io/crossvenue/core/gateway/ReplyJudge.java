@@ -166,6 +166,8 @@ final class ReplyJudge {
             }
             if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
                 poller.askAboutNow(watch);
+            } else if (watch != null && reply.about() == About.CANCEL && reply.trouble() == Trouble.RATE_LIMIT) {
+                poller.cancels.refusedForRate(watch);
             }
         }
     }

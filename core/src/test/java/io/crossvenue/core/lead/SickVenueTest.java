@@ -218,6 +218,20 @@ class SickVenueTest {
     }
 
     @Test
+    void aCancelThatIsRefusedForItsRateGoesAgainAsSoonAsThereIsRoom() {
+        long order = shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 100, 4_000, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.cancel(order);
+
+        shard.a.says(
+                new VenueReport.Unclear(shard.a.child().childId(), shard.a.now(), About.CANCEL, Trouble.RATE_LIMIT));
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.waitMillis(20);
+
+        assertThat(shard.a.cancels).hasSize(2);
+    }
+
+    @Test
     void queriesDoNotPileUpAtAVenueThatHasStoppedReading() {
         childrenSentOf(200);
         shard.waitMillis(200);
