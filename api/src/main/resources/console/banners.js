@@ -5,7 +5,7 @@ import { Poll } from "./net/poll.js";
 import { routers } from "./net/routers.js";
 import { byId, say } from "./ui/dom.js";
 import { time } from "./ui/format.js";
-import { describeKill } from "./ui/kills.js";
+import { describeKills } from "./ui/kills.js";
 import { markFresh, markStale } from "./ui/stale.js";
 
 const TROUBLE = {
@@ -33,6 +33,8 @@ export function showConnection(streamLive) {
 export function watchKills(onMe) {
   const banner = byId("kill-banner");
   let [on, heardAt, current] = ["", 0, false];
+  /** A trader is not told of other traders' switches. */
+  let none = "";
 
   /** Any one leader can confirm the switches, but they stop only the shards that have heard of them. */
   function draw() {
@@ -42,7 +44,7 @@ export function watchKills(onMe) {
       const gap = everywhere ? "" : " That is not confirmed on every shard, so orders may still be filling.";
       say(banner, on && `Kill switch on for ${on}.${gap}`);
     } else {
-      const last = heardAt ? ` At ${time(heardAt)}, ${on ? `one was on for ${on}` : "none was on"}.` : "";
+      const last = heardAt ? ` At ${time(heardAt)}, ${on ? `one was on for ${on}` : none}.` : "";
       say(banner, document.hidden && !on ? "" : `The kill switches are not known.${last}`);
     }
   }
@@ -52,7 +54,8 @@ export function watchKills(onMe) {
     everyMs: 1000,
     load: () => get("/v1/me"),
     show: (/** @type {import("./net/types.js").Me} */ me) => {
-      [on, heardAt, current] = [me.kills.map(describeKill).join(", "), Date.now(), true];
+      [on, heardAt, current] = [describeKills(me.kills), Date.now(), true];
+      none = me.role === "operator" ? "none was on" : "none was on for you";
       draw();
       onMe(me);
     },

@@ -213,7 +213,8 @@ public final class DeskJson {
             kills(
                     out,
                     desk.kills().stream()
-                            .filter(kill -> kill.scope() != Kill.Scope.TRADER
+                            .filter(kill -> me.operator()
+                                    || kill.scope() != Kill.Scope.TRADER
                                     || kill.name().equals(me.name()))
                             .toList());
         };

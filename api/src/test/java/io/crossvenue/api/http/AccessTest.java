@@ -83,6 +83,7 @@ class AccessTest {
 
         assertThat(json(server.get("/v1/me", ALICE)).path("kills")).isEmpty();
         assertThat(json(server.get("/v1/me", ScriptedFront.BOB)).path("kills")).hasSize(1);
+        assertThat(json(server.get("/v1/me", OPERATOR)).path("kills")).hasSize(1);
     }
 
     @Test

@@ -39,6 +39,7 @@ class ShardDownTest extends ConsoleFixture {
                         .hasSize(3)
                         .containsOnly(operate("GET", "/v1/me", null).get("kills")));
         switchDesk(CLUSTER.info().operatorKey(), false);
+        switchTrader(false);
     }
 
     @ParameterizedTest(name = "shard {0} is down")
@@ -77,6 +78,17 @@ class ShardDownTest extends ConsoleFixture {
         browser.sees("#kill-banner", "are not known", "one was on for the whole desk");
         browser.sees("#kills-body", "Not known for shards 0, 1");
         browser.seesNo("#kills-body tr");
+    }
+
+    @Test
+    void anOperatorIsToldOfAnotherTradersSwitchWhenTheLeadersGo() {
+        switchTrader(true);
+        openOperations(SPECTATOR, CLUSTER.info().operatorKey());
+        browser.sees("#kill-banner", "Kill switch on for trader T3.");
+
+        kill(0, 1);
+
+        browser.sees("#kill-banner", "are not known", "one was on for trader T3");
     }
 
     @Test
@@ -162,6 +174,10 @@ class ShardDownTest extends ConsoleFixture {
 
     private JsonNode history() {
         return operate("GET", "/v1/admin/history", null).get("changes");
+    }
+
+    private void switchTrader(boolean on) {
+        operate("PUT", "/v1/admin/kills", Map.of("scope", "trader", "name", "T3", "on", on));
     }
 
     private static void switchDesk(String key, boolean on) {
