@@ -6,19 +6,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The desk's contracts, with an index of their symbols, so that an edit costs only what it changes. Immutable. */
 final class ContractTable {
-    static final ContractTable EMPTY = new ContractTable(new SortedRows<>(), new SortedRows<>());
+    static final ContractTable EMPTY = new ContractTable(new SortedRows<>(), SymbolIndex.EMPTY);
 
     final SortedRows<Contract> byName;
 
-    /** The names of the contracts that have a symbol on any venue. Two venues may use one symbol for two markets. */
-    private final SortedRows<List<String>> bySymbol;
+    private final SymbolIndex bySymbol;
 
-    private ContractTable(SortedRows<Contract> byName, SortedRows<List<String>> bySymbol) {
+    private ContractTable(SortedRows<Contract> byName, SymbolIndex bySymbol) {
         this.byName = byName;
         this.bySymbol = bySymbol;
     }
@@ -26,6 +24,7 @@ final class ContractTable {
     ContractTable with(List<Contract> contracts) {
         Map<String, @Nullable Contract> edits = new LinkedHashMap<>();
         contracts.forEach(contract -> edits.put(contract.name(), contract));
+        edits.entrySet().removeIf(edit -> Objects.equals(edit.getValue(), byName.get(edit.getKey())));
         return edited(edits);
     }
 
@@ -38,7 +37,7 @@ final class ContractTable {
     /** Two contracts on one symbol would each count the other's size as free, and could trade with each other. */
     void requireOwnSymbol(Contract contract, String venue) {
         String symbol = contract.symbolOn(venue);
-        for (String name : symbol == null ? List.<String>of() : owners(symbol)) {
+        for (String name : symbol == null ? List.<String>of() : bySymbol.candidates(symbol)) {
             Contract other = Objects.requireNonNull(byName.get(name));
             if (!name.equals(contract.name()) && Objects.equals(symbol, other.symbolOn(venue))) {
                 throw new Refusal(
@@ -48,38 +47,19 @@ final class ContractTable {
     }
 
     private ContractTable edited(Map<String, @Nullable Contract> edits) {
-        Map<String, @Nullable List<String>> index = new LinkedHashMap<>();
+        if (edits.isEmpty()) {
+            return this;
+        }
+        SymbolIndex.Edit index = bySymbol.new Edit();
         edits.forEach((name, contract) -> {
             List<String> before = symbols(byName.get(name));
             List<String> after = symbols(contract);
             if (!before.equals(after)) {
-                List<String> alone = List.of(name);
-                for (String symbol : before) {
-                    List<String> others = owners(index, symbol).stream()
-                            .filter(owner -> !owner.equals(name))
-                            .toList();
-                    index.put(symbol, others.isEmpty() ? null : others);
-                }
-                for (String symbol : after) {
-                    List<String> others = owners(index, symbol);
-                    index.put(
-                            symbol,
-                            others.isEmpty()
-                                    ? alone
-                                    : Stream.concat(others.stream(), alone.stream())
-                                            .toList());
-                }
+                before.forEach(symbol -> index.remove(symbol, name));
+                after.forEach(symbol -> index.add(symbol, name));
             }
         });
-        return new ContractTable(byName.with(edits), bySymbol.with(index));
-    }
-
-    private List<String> owners(Map<String, @Nullable List<String>> edited, String symbol) {
-        return edited.containsKey(symbol) ? Objects.requireNonNullElse(edited.get(symbol), List.of()) : owners(symbol);
-    }
-
-    private List<String> owners(String symbol) {
-        return Objects.requireNonNullElse(bySymbol.get(symbol), List.of());
+        return new ContractTable(byName.with(edits), index.done());
     }
 
     private static List<String> symbols(@Nullable Contract contract) {
@@ -88,6 +68,6 @@ final class ContractTable {
         }
         return contract.listings().isEmpty()
                 ? List.of(contract.name())
-                : contract.listings().stream().map(Listing::symbol).distinct().toList();
+                : contract.listings().stream().map(Listing::symbol).toList();
     }
 }

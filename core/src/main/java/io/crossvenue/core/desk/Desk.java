@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,20 @@ public final class Desk {
 
     /** From what {@link #whole} gave. */
     public static Desk of(DeskChange whole) {
+        return of(whole, EMPTY);
+    }
+
+    /** The same, sharing the contracts that a similar desk already has, so that later comparisons of the two are quick. */
+    public static Desk of(DeskChange whole, Desk similar) {
         Desk desk = new Desk();
+        Set<String> names = DeskChanges.each(whole, DeskChange.PutContracts.class)
+                .flatMap(put -> put.contracts().stream())
+                .map(Contract::name)
+                .collect(Collectors.toSet());
+        desk.contracts = similar.contracts.without(similar.contracts().stream()
+                .map(Contract::name)
+                .filter(name -> !names.contains(name))
+                .toList());
         desk.apply(whole, 0);
         desk.history = DeskHistory.of(DeskChanges.each(whole, DeskChange.PutHistory.class)
                 .flatMap(put -> put.lines().stream())

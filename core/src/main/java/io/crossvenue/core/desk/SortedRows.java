@@ -4,7 +4,6 @@ import java.util.AbstractCollection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -108,35 +107,66 @@ final class SortedRows<V> {
     }
 
     /** The names whose rows differ from the other map's, or which only one of the two has, in order. */
-    @SuppressWarnings("ReferenceEquality") // A shared block need not be read.
+    @SuppressWarnings("ReferenceEquality") // What the two share need not be read, and reading is most of the cost.
     List<String> differences(SortedRows<V> other) {
-        Map<String, V> unmatched = new HashMap<>();
-        List<Block<V>> own = new ArrayList<>();
-        for (int here = 0, there = 0; this != other && (here < blocks.size() || there < other.blocks.size()); ) {
-            if (here < blocks.size() && there < other.blocks.size() && blocks.get(here) == other.blocks.get(there)) {
-                here++;
-                there++;
-            } else if (there == other.blocks.size()
-                    || (here < blocks.size() && firstIn(here).compareTo(other.firstIn(there)) <= 0)) {
-                own.add(blocks.get(here++));
-            } else {
-                Block<V> block = other.blocks.get(there++);
-                for (int place = 0; place < block.names.size(); place++) {
-                    unmatched.put(block.names.get(place), block.rows.get(place));
-                }
-            }
-        }
         List<String> names = new ArrayList<>();
-        for (Block<V> block : own) {
-            for (int place = 0; place < block.names.size(); place++) {
-                if (!Objects.equals(block.rows.get(place), unmatched.remove(block.names.get(place)))) {
-                    names.add(block.names.get(place));
-                }
+        Place here = new Place();
+        Place there = other.new Place();
+        while (this != other && !(here.ended() && there.ended())) {
+            if (!here.ended() && !there.ended() && here.block() == there.block()) {
+                here.nextBlock();
+                there.nextBlock();
+                continue;
+            }
+            int order = here.ended()
+                    ? 1
+                    : there.ended()
+                            ? -1
+                            : here.name() == there.name() ? 0 : here.name().compareTo(there.name());
+            if (order != 0 || !Objects.equals(here.row(), there.row())) {
+                names.add((order <= 0 ? here : there).name());
+            }
+            if (order <= 0) {
+                here.next();
+            }
+            if (order >= 0) {
+                there.next();
             }
         }
-        names.addAll(unmatched.keySet());
-        Collections.sort(names);
         return names;
+    }
+
+    /** Walks the rows in order. */
+    private final class Place {
+        private int block;
+        private int row;
+
+        boolean ended() {
+            return block == blocks.size();
+        }
+
+        Block<V> block() {
+            return blocks.get(block);
+        }
+
+        String name() {
+            return block().names.get(row);
+        }
+
+        V row() {
+            return block().rows.get(row);
+        }
+
+        void next() {
+            if (++row == block().names.size()) {
+                nextBlock();
+            }
+        }
+
+        void nextBlock() {
+            block++;
+            row = 0;
+        }
     }
 
     private static <V> Block<V> edited(Block<V> old, List<String> names, Map<String, @Nullable V> edits) {
@@ -161,6 +191,10 @@ final class SortedRows<V> {
     private static <V> void append(List<Block<V>> blocks, Block<V> block) {
         long rows = block.names.size();
         long parts = (rows + BLOCK_ROWS_MAX - 1) / BLOCK_ROWS_MAX;
+        if (parts == 1) {
+            blocks.add(block);
+            return;
+        }
         for (long part = 0; part < parts; part++) {
             int from = (int) (rows * part / parts);
             int to = (int) (rows * (part + 1) / parts);

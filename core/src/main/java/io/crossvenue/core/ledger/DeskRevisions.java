@@ -39,7 +39,7 @@ final class DeskRevisions {
     }
 
     boolean adopt(DeskCommand.AdoptDesk adopt, long atMicros) {
-        Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()));
+        Desk whole = Desk.of(staging.joined(adopt.token(), adopt.slices()), desk);
         staging = DeskStaging.NONE;
         return replace(whole, whole.past().after(whole.past().lastSharedWith(desk.past())), atMicros);
     }

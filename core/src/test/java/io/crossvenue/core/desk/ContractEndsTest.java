@@ -36,6 +36,18 @@ class ContractEndsTest {
     }
 
     @Test
+    void symbolsWithOneHashStayApartAndAnEditLeavesTheOlderDeskAsItWas() {
+        assertThat("Aa".hashCode()).isEqualTo("BB".hashCode());
+        Desk both = after(FIRST, contract("C1", "Aa"), contract("C2", "BB"));
+        Desk moved = after(both, contract("C1", "S1"), contract("C3", "Aa"));
+
+        assertThatThrownBy(() -> after(moved, contract("C4", "BB")))
+                .hasMessageContaining("C4 and C2 have the same symbol");
+        assertThatThrownBy(() -> after(both, contract("C4", "Aa")))
+                .hasMessageContaining("C4 and C1 have the same symbol");
+    }
+
+    @Test
     void aContractThatHasComeAndGoneLeavesNothingButHistory() {
         Desk gone = after(FIRST, adjust("a1", 7), pays("", 0, false), RETIRE, new DeskChange.FreeNames(List.of("C0")));
         List<Object> rows = new ArrayList<>();
@@ -57,9 +69,11 @@ class ContractEndsTest {
                         .mapToObj(n -> new Retired("R" + n, 9))
                         .toList()),
                 adjust("a1", 7));
-        Desk copy = Desk.of(DeskChanges.join(DeskChanges.slices(desk.whole())));
+        Desk behind = after(FIRST, Desks.ring(900, 1), contract("LOST", "S1"));
+        Desk copy = Desk.of(DeskChanges.join(DeskChanges.slices(desk.whole())), behind);
 
         assertThat(copy.whole()).isEqualTo(desk.whole());
+        assertThat(after(copy, contract("NEXT", "S1")).contract("NEXT")).isNotNull();
         assertThat(copy.adjustments().netYes("ann", "C0")).isEqualTo(7_00);
     }
 

@@ -112,7 +112,7 @@ final class DeskFollower {
             } else if (news instanceof DeskNews.Slice slice && slice.had().equals(desk.version())) {
                 slices.add(slice.rows());
                 if (slice.last()) {
-                    compare(link, Desk.of(DeskChanges.join(slices)));
+                    compare(link, Desk.of(DeskChanges.join(slices), desk));
                 } else {
                     link.send(Codec.encode(new DeskNews.More()));
                 }

@@ -1,0 +1,47 @@
+# Where a contract's life is kept
+
+**The problem.** Nothing removed a contract, so at 3,000 new ones a day the cap of 200,000 came on day 67. Each edit copied the whole table and scanned every symbol, on a shard's thread.
+Positions could not be repaired, and a name that was used again inherited its old market's positions.
+
+## Results and adjustments are in the desk
+
+| Option | For | Against |
+|---|---|---|
+| The log of the contract's shard | It needs no shard 0, and makes no revisions. | Every search of contracts would have to ask every shard. An adjustment's id could not be unique across shards. |
+| An adjustment as a finished order in the archive | Holdings would count it for free. | Its id would be forgotten with retention, so a late repeat would book twice. Lists, streams and `reconcile` would all have to skip it. |
+| **The desk** | It already has one order, repeats, dates for held-up changes and repair after a restore. Each shard has it in its own log, beside the fills. | Each report of results is a revision, which shortens the span that `admin history` covers. |
+
+Only the last was built. Three things follow from it.
+
+- **Routers now make revisions of their own,** which would have refused operators' edits and broken long uploads. An edit's guard therefore ignores them (`IfNotEditedSince`). Their own guard is the exact version, so a deposed leader's request, or a second copy, saves nothing.
+- **A venue's word and an operator's are both kept.** A venue repeats its result at every reconnection, and with one value that would undo a correction.
+- **Orders do not wait for shard 0.** They end as soon as a book has a result.
+
+Retiring an open contract takes three steps: ask its shard, close it, and ask again. With one question, an order could enter and fill between the answer and the revision.
+
+## An edit costs what it changes
+
+Contracts lie in sorted blocks that versions share (`SortedRows`). The books, the state hash and the check for displaced orders each follow the difference between two versions.
+A library's persistent map would not give that difference, and the core has no libraries.
+
+Each figure is one run's median of 31 edits, in milliseconds of the thread's CPU, for `Desk.after` and `Market.follow` with six different symbols to a contract. The machine was heavily loaded, so compare the columns only.
+
+| Contracts | Add 1, 0.4.0 | Add 1, now | Add 500, 0.4.0 | Add 500, now |
+|--:|--:|--:|--:|--:|
+| 3,000 | 5.6 | 0.3 | 17 | 17 |
+| 90,000 | 44 | 0.2 | 50 | 20 |
+| 200,000 | 105 | 0.1 | 131 | 21 |
+
+**What failed.** The first index of symbols was one more `SortedRows`. Building it for a whole desk of 200,000 took 2.8 s of wall time, on a shard's thread, against 0.86 s with hashes in buckets (`SymbolIndex`).
+The first comparison put the rows of unshared blocks in a hash map, and adding 500 took 47 ms of wall time. Walking both versions in step reads only what differs.
+
+**What it costs.** Building a whole desk of 200,000 takes about 0.65 s, against 0.06 s in 0.4.0, which had no index. Starting from a similar desk was no quicker, since comparing the rows costs as much. It is kept because the comparisons that follow then find the rows shared.
+Contracts are now in the order of their names, not of their listing.
+
+**A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
+This was the core alone. The archive's holdings still stay on disk for good.
+
+## A name stands for one market
+
+A holding is a sum under a trader's and a contract's name. Starting it afresh for a new market would need the contract's generation in every stored order, or a step in each replica's archive that copies from peers would have to repeat.
+So an edit that may point a held name at another market is refused, and so is a retired name whose holdings are not all 0. That needed an index of holdings by contract (`HolderIndex`), which an older archive builds when it is first opened.
