@@ -75,22 +75,24 @@ class ContractCommandsTest {
     }
 
     @Test
-void aVenuesResultEndsOrdersOnTheOthersAndTheLastOneResolvesTheContract() throws Exception {
-terminal.ok("admin contract C10 --on alder=C10 --opposite-on birch=C10");
-CLUSTER.setBook("alder", "C10", "0.05 100", "");
-terminal.await("book C10", "alder 0.05");
-String resting = terminal.json("buy C10 10 0.10 --tif gtc --venues alder").path("orderId").asText();
-terminal.await("explain " + resting, "acknowledged");
+    void aVenuesResultEndsOrdersOnTheOthersAndTheLastOneResolvesTheContract() throws Exception {
+        terminal.ok("admin contract C10 --on alder=C10 --opposite-on birch=C10");
+        CLUSTER.setBook("alder", "C10", "0.05 100", "");
+        terminal.await("book C10", "alder 0.05");
+        String resting = terminal.json("buy C10 10 0.10 --tif gtc --venues alder")
+                .path("orderId")
+                .asText();
+        terminal.await("explain " + resting, "acknowledged");
 
-CLUSTER.control("birch", "POST", "/events", Map.of("do", "resolve", "contract", "C10", "payout", "0"));
-terminal.await("explain " + resting, "the contract closed");
-terminal.await("contracts C10 --state closed", "birch 1.00 venue");
-CLUSTER.control("alder", "POST", "/events", Map.of("do", "resolve", "contract", "C10", "payout", "1"));
+        CLUSTER.control("birch", "POST", "/events", Map.of("do", "resolve", "contract", "C10", "payout", "0"));
+        terminal.await("explain " + resting, "the contract closed");
+        terminal.await("contracts C10 --state closed", "birch 1.00 venue");
+        CLUSTER.control("alder", "POST", "/events", Map.of("do", "resolve", "contract", "C10", "payout", "1"));
 
-terminal.await("contracts C10 --state resolved", "alder 1.00 venue");
-}
+        terminal.await("contracts C10 --state resolved", "alder 1.00 venue");
+    }
 
-@Test
+    @Test
     void anOpenContractThatNobodyHoldsRetiresAtOnceAndFreesItsSymbol() {
         assertThat(terminal.ok("admin retire C4")).contains("C4 has retired");
 

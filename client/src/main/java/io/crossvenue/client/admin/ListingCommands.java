@@ -167,7 +167,7 @@ final class ListingCommands {
                 described.putPOJO("removeVenues", removed);
             }
             show(api.call(everywhere ? "PUT" : "PATCH", admin("contracts", contract), described), (out, saved) -> {
-                out.table(List.of(saved), "name title state event closesAt listings");
+                out.table(List.of(saved), "name title listings state event closesAt");
                 saved.path("warnings").forEach(warning -> err().println("crossvenue: warning: " + warning.asText()));
             });
         }

@@ -94,7 +94,7 @@ public final class MarketCommands {
                             + "&state=" + ApiClient.escape(state) + "&event=" + ApiClient.escape(event) + "&cursor="
                             + ApiClient.escape(cursor)),
                     (out, found) -> out.table(
-                                    found.path("contracts"), "name title state event closesAt listings results")
+                                    found.path("contracts"), "name title listings state event closesAt results")
                             .gap()
                             .line(found, "{total} match.")
                             .nextPage(found));

@@ -169,10 +169,14 @@ class DeskHistoryTest {
 
         assertThat(DeskChanges.slices(desk.whole())).allMatch(DeskChanges::fitsOneSlice);
         Desk copy = Desk.of(DeskChanges.join(DeskChanges.slices(desk.whole())));
-// The order within the index of symbols depends on the edits that made it, so it is judged by its answers.
-assertThat(copy).usingRecursiveComparison().ignoringFields("contracts.bySymbol").isEqualTo(desk);
-for (Contract owner : desk.contracts()) {
-assertThatThrownBy(() -> after(copy, Desks.contract("NEW", owner.symbolOn("A")))).hasMessageContaining(owner.name() + " have the same symbol");
-}
+        // The order within the index of symbols depends on the edits that made it, so it is judged by its answers.
+        assertThat(copy)
+                .usingRecursiveComparison()
+                .ignoringFields("contracts.bySymbol")
+                .isEqualTo(desk);
+        for (Contract owner : desk.contracts()) {
+            assertThatThrownBy(() -> after(copy, Desks.contract("NEW", owner.symbolOn("A"))))
+                    .hasMessageContaining(owner.name() + " have the same symbol");
+        }
     }
 }
