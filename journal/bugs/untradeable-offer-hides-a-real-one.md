@@ -8,6 +8,7 @@
 The only other guard paused all of an order's taking after 20 misses, which hid the real offer too.
 
 **Fix.** `Misses` replaces that pause. An order remembers its last miss on each venue. From the second in a row it leaves out that price and better ones, for 20 ms and then twice as long each time, up to a second.
+At first each pause ran from its own miss. Two such offers on slow venues then took turns, so all pauses now run from the order's last miss.
 
 **Not built.** Sharing the misses between orders would save each of them two children. But a crowd that misses together after a price has moved looks the same, and would hide the level's refill from everyone.
 

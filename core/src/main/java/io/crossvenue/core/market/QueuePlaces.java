@@ -31,7 +31,9 @@ final class QueuePlaces {
 
     void joins(String childId, long others) {
         othersShow(others);
-        places.put(childId, new Place(++joined, left + others));
+        if (others > 0) {
+            places.put(childId, new Place(++joined, left + others));
+        }
         if (leastShown.lastEntry().getValue() < others) {
             leastShown.put(leastShown.size() < BOUNDS_MAX ? joined : leastShown.lastKey(), others);
         }

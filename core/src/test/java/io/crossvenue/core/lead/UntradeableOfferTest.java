@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,22 @@ class UntradeableOfferTest {
         missFor(100);
 
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(4_900, 4_900, 5_000);
+    }
+
+    @Test
+    void twoOfThemOnSlowVenuesDoNotTakeTurnsToHideARealOne() {
+        shard.b.asks(4_900, 100);
+        shard.b.asks(5_000, 100);
+        long order = shard.submit(terms(BUY, 100, 6_000, IOC));
+
+        for (int miss = 0; miss < 4; miss++) {
+            shard.waitMillis(300);
+            List.of(shard.a, shard.b).forEach(ScriptedVenue::feedCatchesUp);
+            String venue = shard.order(order).children().get(miss).venue();
+            (venue.equals("A") ? shard.a : shard.b).reports(CANCELLED, 0);
+        }
+
+        assertThat(shard.b.child().price()).isEqualTo(5_000);
     }
 
     @Test

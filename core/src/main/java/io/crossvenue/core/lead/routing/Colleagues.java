@@ -95,7 +95,7 @@ public final class Colleagues {
      *
      * @param doubting if given, they include the size that is in doubt for an order with this priority
      */
-    public Choice choose(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
+    Choice choose(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
         Terms terms = taker.terms();
         List<Offer> chosen = offers.inFront(taker, usable, doubting);
         Map<Book, Long> savings = new HashMap<>(0);

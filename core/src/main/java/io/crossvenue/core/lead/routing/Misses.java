@@ -15,17 +15,17 @@ final class Misses {
 
     private final Map<String, Miss> lastByVenue = new HashMap<>(0);
 
-    /** @param cost the child's price of YES, as a cost. It would have taken any better price too. */
-    private record Miss(long cost, long atNs, long pauseNs) {
-        long hiddenForNs(long nowNs) {
-            return atNs + pauseNs - nowNs;
-        }
-    }
+    /** Each pause runs from the order's last miss anywhere, or two slow venues could take turns to hide a third. */
+    private long missedNs;
+
+    /** {@code cost} is the child's price of YES, as a cost. It would have taken any better price too. */
+    private record Miss(long cost, long pauseNs) {}
 
     void missed(String venue, long cost, long nowNs) {
         Miss last = lastByVenue.get(venue);
         long pauseNs = last == null ? 0 : Math.min(PAUSE_MAX_NS, Math.max(FIRST_PAUSE_NS, 2 * last.pauseNs));
-        lastByVenue.put(venue, new Miss(cost, nowNs, pauseNs));
+        lastByVenue.put(venue, new Miss(cost, pauseNs));
+        missedNs = nowNs;
     }
 
     void filled(String venue) {
@@ -35,13 +35,13 @@ final class Misses {
     /** The order leaves out the venue's prices up to this cost. */
     long hiddenThrough(String venue, long nowNs) {
         Miss last = lastByVenue.get(venue);
-        return last != null && last.hiddenForNs(nowNs) > 0 ? last.cost : Long.MIN_VALUE;
+        return last != null && nowNs - missedNs < last.pauseNs ? last.cost : Long.MIN_VALUE;
     }
 
     /** How long until some offer that is left out counts again, or {@link Long#MAX_VALUE}. */
     long nextTryNs(long nowNs) {
         return lastByVenue.values().stream()
-                .mapToLong(miss -> miss.hiddenForNs(nowNs))
+                .mapToLong(miss -> missedNs + miss.pauseNs - nowNs)
                 .filter(leftNs -> leftNs > 0)
                 .min()
                 .orElse(Long.MAX_VALUE);

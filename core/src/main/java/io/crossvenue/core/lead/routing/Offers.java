@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What each book offers one order: other firms' free size, within its limit, on the venues that it can use or wait for. */
-public final class Offers {
+final class Offers {
     /** A broken feed is expected back for this long after its last batch. */
     private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
@@ -34,7 +34,7 @@ public final class Offers {
      * Whether the book's size counts in the order's split: its venue is ready, or the order has time to wait until it is.
      * It has not if the older orders that wait there need all of the venue's messages in that time.
      */
-    public boolean counts(Taker taker, Book book) {
+    boolean counts(Taker taker, Book book) {
         return (liquidity.ready(book) || worthWaitingFor(taker, book)) && mayTake(taker, book);
     }
 
@@ -129,7 +129,7 @@ public final class Offers {
     }
 
     /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
-    public Offer inAllRounds(Taker taker, Offer offer) {
+    Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
         return inTheWay(taker, offer).isEmpty()
                 ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, null))
@@ -210,7 +210,7 @@ public final class Offers {
     }
 
     /** Whether the book has free size for these terms, whoever's order is in the way and whatever an order has missed there. */
-    public boolean hasAny(Book book, Terms terms) {
+    boolean hasAny(Book book, Terms terms) {
         OwnBook ours = liquidity.own(book);
         ours.expireClaims(book.feed());
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);

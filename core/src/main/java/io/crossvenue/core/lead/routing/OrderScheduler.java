@@ -28,7 +28,7 @@ public final class OrderScheduler {
         this.attend = attend;
     }
 
-    public OrderWork workOf(Order open) {
+    OrderWork workOf(Order open) {
         return works.computeIfAbsent(open.number(), number -> {
             long nowMicros = proposals.atMicros();
             return OrderWork.of(open, nowMicros, nowMicros, time.nowNs());
@@ -46,12 +46,12 @@ public final class OrderScheduler {
     }
 
     /** Whether the order may send a child to this book now. */
-    public boolean usable(Order order, OrderWork work, Book book) {
+    boolean usable(Order order, OrderWork work, Book book) {
         return liquidity.ready(book) && welcome(order, work, book) && !work.waiting.blockedAt(book.venue());
     }
 
     /** So much of the order, as a plan sees it now. */
-    public Taker taker(Order order, OrderWork work, long size) {
+    Taker taker(Order order, OrderWork work, long size) {
         return new Taker(
                 order.key().contract(), order.terms(), size, order, work, work.time(order, time), time.nowNs());
     }
@@ -65,12 +65,12 @@ public final class OrderScheduler {
                         : !work.backoff.givenUp(venue));
     }
 
-    public void now(long order) {
+    void now(long order) {
         attend.accept(order);
     }
 
     /** Only the earliest time is kept, so each decision must ask again for all that it still needs. */
-    public void later(Order order, OrderWork work, long delayNs) {
+    void later(Order order, OrderWork work, long delayNs) {
         long dueNs = time.nowNs() + delayNs;
         long number = order.number();
         if (work.dueNs == OrderWork.NEVER || dueNs - work.dueNs < 0) {
