@@ -3,7 +3,7 @@ package io.crossvenue.api.fix;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Looks up a trader's orders by the names that FIX has for them. It needs no open session. */
-record OrderFinder(Front front, Trader trader, LogonEpoch epoch, OwnOrders own) {
+record OrderFinder(Front front, Trader trader, LogonEpoch epoch, FirstSentOrders own) {
     /** It never fails. {@code otherwise} is what the session knows of the name in case no order has it. */
     CompletableFuture<Subject> trace(OrderRef ref, Subject.Root otherwise) {
         return front.order(trader, ref)
@@ -84,7 +84,7 @@ record OrderFinder(Front front, Trader trader, LogonEpoch epoch, OwnOrders own) 
                     Refusal refusal = ClusterRequests.refusalIn(failure);
                     if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
                         refusal = known == Subject.Root.PERHAPS_A_CHANGE
-                                ? OwnOrders.mayMeanAnOrder(key)
+                                ? FirstSentOrders.mayMeanAnOrder(key)
                                 : new Refusal(Refusal.Kind.NOT_FOUND, "unknown order");
                     }
                     return CompletableFuture.failedFuture(refusal);

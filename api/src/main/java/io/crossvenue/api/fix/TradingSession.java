@@ -12,7 +12,7 @@ import io.crossvenue.api.fix.session.Logon;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.fix.Tag;
@@ -81,7 +81,7 @@ final class TradingSession implements Front.StreamListener {
         Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
         turns = new StreamTurns(tasks, reporter.unsent());
         Trader viewer = trader.with(Role.TRADER).withKeyHashes(List.of());
-        OwnOrders own = new OwnOrders(connection >>> 2, (connection >>> 2) + TOKENS);
+        FirstSentOrders own = new FirstSentOrders(connection >>> 2, (connection >>> 2) + TOKENS);
         sessionContext = new SessionContext(
                 viewer,
                 tasks.host(),

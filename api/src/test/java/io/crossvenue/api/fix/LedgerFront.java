@@ -17,10 +17,10 @@ import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.DeskCommand;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.OrderEdit;
-import io.crossvenue.core.ledger.OwnOrders;
 import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.money.FeeRates;
@@ -391,7 +391,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, OwnOrders own) {
+    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, FirstSentOrders own) {
         return call(() -> {
             if (withName(key) != null) {
                 return withName(key);

@@ -15,7 +15,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Arrival;
@@ -250,7 +250,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, OwnOrders own) {
+    public CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, Terms terms, FirstSentOrders own) {
         throw new UnsupportedOperationException();
     }
 

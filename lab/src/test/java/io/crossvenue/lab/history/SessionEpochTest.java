@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal.Kind;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
@@ -119,8 +119,8 @@ class SessionEpochTest {
     void anUnknownNameMayMeanAnOpenOrderThatTheConnectionDidNotSend() {
         routers.rest("a");
 
-        assertThat(routers.refusal(
-                        routers.follower().send(front -> front.ruleOut(first, key("g"), null, new OwnOrders(1, 9)))))
+        assertThat(routers.refusal(routers.follower()
+                        .send(front -> front.ruleOut(first, key("g"), null, new FirstSentOrders(1, 9)))))
                 .isEqualTo(Kind.CONFLICT);
     }
 

@@ -8,7 +8,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.OrderKey;
@@ -39,7 +39,7 @@ public sealed interface Call {
 
     /** See {@code Front.ruleOut}. Answered with {@link Notice.One}, or refused. It changes no order, so it is no {@link Write}. */
     record RuleOut(
-            OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own) implements Call {}
+            OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) implements Call {}
 
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call, Write {}

@@ -11,7 +11,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -152,7 +152,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Order> ruleOut(
-            SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own) {
+            SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) {
         return map(
                 one(shardOf(key.contract()), key.trader(), new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch)),
                 Accepted::order);

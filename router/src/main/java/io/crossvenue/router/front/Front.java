@@ -8,7 +8,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.lead.ShardHealth;
-import io.crossvenue.core.ledger.OwnOrders;
+import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -87,7 +87,8 @@ public interface Front {
      * @param terms of the order that is being rejected; null for any other request
      * @param own if given, it fails with {@code CONFLICT} instead while the trader may mean an open order by the ClOrdID
      */
-    CompletableFuture<Order> ruleOut(SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable OwnOrders own);
+    CompletableFuture<Order> ruleOut(
+            SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own);
 
     default CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order) {
         return cancel(viewer, order, null);

@@ -10,7 +10,7 @@ import java.util.Iterator;
  * The orders that one FIX connection sent for the first time, by their tokens. It has seen every request that its engine sent
  * about those. Any other order may have had a cancel or a replacement that was refused or lost, and whose ClOrdID nobody kept.
  */
-public record OwnOrders(long firstToken, long lastToken) {
+public record FirstSentOrders(long firstToken, long lastToken) {
     /** A search runs on the leader's thread, so it gives up after this many of the trader's open orders. */
     static final int SEARCHED_MAX = 1_000;
 
