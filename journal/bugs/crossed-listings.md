@@ -13,6 +13,8 @@ The listings that agreed are logged too. Otherwise a restart of all routers woul
 
 **A wrong guess.** Barred listings were first left out of the limit on distance at once. That loosened the limit in a market that had just jumped, so they now count until the bar is logged.
 
+**Another.** Agreement first needed a spread under 0.20 on both venues. Thin markets then never agreed, and the first real news barred all their listings. Now any two whole quotes will do, or one side's prices being near each other.
+
 **What stays.** A wrong listing that is added between about 0.40 and 0.60 looks right. It raises the alert when the market moves, and is still used.
 
 **Tests.** `CrossedListingsTest` and `ContractCommandsTest`.

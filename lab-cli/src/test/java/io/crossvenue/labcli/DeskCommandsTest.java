@@ -141,7 +141,7 @@ class DeskCommandsTest {
         assertThat(terminal.refused("admin contract KEEP --off birch --off cedar"))
                 .contains("the last symbol of KEEP");
         assertThat(terminal.json("admin contract KEEP --everywhere").toString())
-                .startsWith("{\"name\":\"KEEP\",\"title\":\"Hail\",\"listings\":[],\"warnings\":");
+                .startsWith("{\"name\":\"KEEP\",\"title\":\"Hail\",\"state\":\"open\",\"listings\":[],\"warnings\":");
 
         terminal.ok("admin trader olga --role operator");
         assertThat(terminal.json("admin trader olga").path("role").asText()).isEqualTo("operator");

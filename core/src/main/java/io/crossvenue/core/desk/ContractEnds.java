@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** How contracts have ended: the results of those that are still listed, and the names of those that have retired. Immutable. */
@@ -54,6 +55,14 @@ public final class ContractEnds {
                     (contract, edited) -> (edited == null ? resolution(contract) : edited).with(payout, atMicros));
         }
         return new ContractEnds(resolutions.with(edits), retired);
+    }
+
+    ContractEnds dropping(String contract, Predicate<Payout> dropped) {
+        List<Payout> kept =
+                resolution(contract).words().stream().filter(dropped.negate()).toList();
+        Map<String, @Nullable Resolution> edit = new HashMap<>();
+        edit.put(contract, kept.isEmpty() ? null : new Resolution(kept));
+        return new ContractEnds(resolutions.with(edit), retired);
     }
 
     ContractEnds retiring(List<Retired> names, long atMicros) {

@@ -28,7 +28,8 @@ public final class ContractRules {
         if (old != null && !desk.ends().resolution(name).isEmpty() && next.hasSymbolBeyond(old, desk.venues())) {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
-                    name + " has a result, so it takes no new symbol; list the next market under a name of its own");
+                    name
+                            + " has a result, so it takes no new symbol; list the next market under a name of its own. If the result is that of a wrong symbol, remove the symbol first");
         }
     }
 

@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -387,6 +388,7 @@ public final class Desk {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
+            put.contracts().forEach(this::dropResultsOfLostSymbols);
             contracts = contracts.with(put.contracts());
         } else if (change instanceof DeskChange.Resolve resolve) {
             ends = ends.resolving(resolve.rows(), atMicros);
@@ -428,6 +430,17 @@ public final class Desk {
 
     private void changeVenue(String name, UnaryOperator<VenueTerms> change) {
         venues = with(venues, List.of(change.apply(known("venue", this::venue, name))), VenueTerms::name);
+    }
+
+    /** A symbol that was listed by mistake may have had a result, which must not close a live market for good. */
+    private void dropResultsOfLostSymbols(Contract next) {
+        Contract old = ends.resolution(next.name()).isEmpty() ? null : contract(next.name());
+        if (old != null && ContractState.of(this, old, 0) != ContractState.RESOLVED) {
+            ends = ends.dropping(
+                    next.name(),
+                    word -> word.reported()
+                            && !Objects.equals(old.symbolOn(word.venue()), next.symbolOn(word.venue())));
+        }
     }
 
     private void retire(List<Retired> names, long atMicros) {

@@ -153,7 +153,7 @@ final class ContractWatch {
                                             crossing.offerer().venue(),
                                             Dollars.priceText(crossing.ask()))
                             + (barred.isEmpty()
-                                    ? "Orders still go to both"
+                                    ? "Orders still use these listings"
                                     : "Its orders do not go to " + barred
                                             + " until a listing is corrected, or confirmed with 'admin confirm "
                                             + contract

@@ -59,6 +59,18 @@ class ClosingTimeTest {
         assertEnded();
     }
 
+    @Test
+    void removingAWrongSymbolTakesItsVenuesResultAwayAndTheContractTradesAgain() {
+        shard.change(new DeskChange.Resolve(List.of(new Payout("C", "B", 0, true, 0))));
+        shard.waitMillis(1);
+        assertEnded();
+
+        Contract closed = shard.ledger.desk().contract("C");
+        shard.change(new DeskChange.PutContracts(List.of(closed.with("", List.of(closed.on("A"))))));
+
+        assertThat(shard.order(shard.buy(TimeInForce.GTC)).stop()).isNull();
+    }
+
     private void closeIn(long millis) {
         Contract closing = shard.ledger.desk().contract("C").closingAt(shard.time.wallMicros() + 1_000 * millis);
         shard.change(new DeskChange.PutContracts(List.of(closing)));

@@ -18,6 +18,8 @@ import io.crossvenue.core.plan.ListingState;
 import io.crossvenue.core.plan.Quote;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CrossedListingsTest {
     private static final Terms BUY = new Terms(Side.BUY, Outcome.YES, 100_00, 8_300, TimeInForce.IOC, 0);
@@ -100,7 +102,20 @@ class CrossedListingsTest {
                 .singleElement()
                 .extracting(Note::text)
                 .asString()
-                .contains("still go to both");
+                .contains("still use these listings");
+        assertThat(quotedVenues()).containsExactly("B");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3_000})
+    void thinBooksThatWereInLineAreNotBarredByLaterNews(int bid) {
+        quote(shard.a, bid, 5_500);
+        quote(shard.b, bid, 5_500);
+        shard.waitMillis(2_500);
+        shard.a.asks(5_500, 0);
+        quote(shard.a, 9_000, 9_200);
+        shard.waitMillis(7_000);
+
         assertThat(quotedVenues()).containsExactly("B");
     }
 

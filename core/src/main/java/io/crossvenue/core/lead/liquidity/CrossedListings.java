@@ -135,12 +135,22 @@ public final class CrossedListings {
                         .toList();
     }
 
-    /** For a book that nothing crosses. That proves something only against a firm quote, or if no other venue trades it. */
+    /** For a book that nothing crosses. That proves something only beside another's prices, or if no other venue trades it. */
     private boolean agrees(Book book) {
-        return quoted(book)
-                && (witnesses(book).stream().anyMatch(this::quoted)
+        return (best(book, Side.BUY) != 0 || best(book, Side.SELL) != 0)
+                && (witnesses(book).stream().anyMatch(other -> inLine(book, other))
                         || liquidity.books(book.contract()).stream()
                                 .allMatch(other -> other.equals(book) || other.state() == Book.State.UNLISTED));
+    }
+
+    /** A bid below another's offer is not enough, since the offers of a snapshot may be yet to come. */
+    private boolean inLine(Book book, Book other) {
+        return (quoted(book) && quoted(other))
+                || Stream.of(Side.values()).anyMatch(side -> {
+                    int own = best(book, side);
+                    int theirs = best(other, side);
+                    return own != 0 && theirs != 0 && Math.abs(own - theirs) < WIDE;
+                });
     }
 
     /** The books to compare with. A trusted quote outweighs the rest, so one wrong listing cannot bar those that follow. */
@@ -154,9 +164,7 @@ public final class CrossedListings {
     }
 
     private boolean quoted(Book book) {
-        int bid = best(book, Side.BUY);
-        int ask = best(book, Side.SELL);
-        return bid != 0 && ask != 0 && ask - bid < WIDE;
+        return best(book, Side.BUY) != 0 && best(book, Side.SELL) != 0;
     }
 
     /** Other firms' best price, or 0. A halted venue's prices are frozen, and say nothing of the market. */

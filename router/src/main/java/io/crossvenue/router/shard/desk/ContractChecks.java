@@ -2,8 +2,10 @@ package io.crossvenue.router.shard.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.ledger.ContractUse;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
@@ -36,6 +38,7 @@ public final class ContractChecks {
 
     /** Refuses the caller, or else runs the task. */
     public void checkListings(Caller caller, List<Contract> proposed, Runnable passed) {
+        ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
         List<String> newMarkets = proposed.stream()
                 .filter(contract -> market.keeps(contract.name()) && isAnotherMarket(contract))
@@ -80,7 +83,8 @@ public final class ContractChecks {
         Map<Boolean, List<Book>> byKept = market.books(next.name()).stream()
                 .collect(Collectors.partitioningBy(
                         book -> book.listing().symbol().equals(next.symbolOn(book.venue()))));
-        return byKept.getOrDefault(true, List.of()).stream().noneMatch(book -> book.state() == Book.State.OPEN)
+        return byKept.getOrDefault(true, List.of()).stream()
+                        .noneMatch(book -> book.state() == Book.State.OPEN || book.stale())
                 || byKept.getOrDefault(false, List.of()).stream()
                         .anyMatch(book -> book.state() == Book.State.CLOSED && next.on(book.venue()) != null);
     }
