@@ -11,9 +11,15 @@ const REPEAT_EVERY_MS = 300;
 const NO_ANSWER = 0;
 
 export class ApiError extends Error {
-  /** @param {number} status @param {string} detail @param {boolean} partlySaved some shards have it, and the rest will get it */
-  constructor(status, detail, partlySaved = false) {
+  /**
+   * @param {number} status
+   * @param {string} detail
+   * @param {string} code the router's name for the cause; "" if no router gave one
+   * @param {boolean} partlySaved some shards have it, and the rest will get it
+   */
+  constructor(status, detail, code = "", partlySaved = false) {
     super(detail);
+    this.code = code;
     this.status = status;
     this.partlySaved = partlySaved;
   }
@@ -57,9 +63,9 @@ export async function attempt(method, path, { body, headers, key = savedKey(), d
       return { status: response.status, body: await (download ? response.blob() : response.json()), revision };
     }
     if (response.status === 401 && key === savedKey()) signOut(true);
-    const { detail, shardsWithIt } = await response.json();
+    const { detail, code, shardsWithIt } = await response.json();
     if (!detail) throw new Error("only a balancer answered, and it may have passed the request on");
-    throw new ApiError(response.status, detail, shardsWithIt?.length > 0);
+    throw new ApiError(response.status, detail, code, shardsWithIt?.length > 0);
   } catch (error) {
     if (error instanceof ApiError) throw error;
     routers.suspect();

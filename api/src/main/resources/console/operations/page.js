@@ -2,6 +2,7 @@ import { attempt, get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, tag } from "../ui/dom.js";
 import { time } from "../ui/format.js";
+import { holdUnderPointer } from "../ui/hold.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { noteRevision, showKills, startKillSwitch } from "./kill-switch.js";
@@ -12,10 +13,14 @@ import { showReplicas, startReplicas } from "./replicas.js";
 import { showUnknownChildren } from "./unknown-children.js";
 import { showVenues } from "./venue-health.js";
 
+/** Long enough to read an alert before clicking its order. */
+const ALERTS_HELD_MS = 10_000;
+
 /** @typedef {import("../net/types.js").Health} Health */
 
 /** @param {() => void} onKillChange */
 export function startOperations(onKillChange) {
+  const alertsHeld = holdUnderPointer(byId("alerts"), ALERTS_HELD_MS);
   const health = new Poll({
     panels: ["kills", "venue-health", "unknown", "alerts"].map(byId),
     everyMs: 1000,
@@ -27,13 +32,7 @@ export function startOperations(onKillChange) {
       showKills(health);
       showVenues(health);
       showUnknownChildren(health);
-      const alerts = health.shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
-      const partial = health.unreachable.length > 0;
-      redraw(
-        byId("alerts-body"),
-        tag("p.problem", partial && alerts.length > 0 && "Without those of the shards that do not answer."),
-        record(alerts, "Alert", partial ? "Not known." : "No alerts."),
-      );
+      if (!alertsHeld()) showAlerts(health);
     },
   });
   const history = new Poll({
@@ -56,6 +55,17 @@ export function startOperations(onKillChange) {
   startLatencyChart();
   health.restart();
   history.restart();
+}
+
+/** @param {Health} health */
+function showAlerts({ shards, unreachable }) {
+  const alerts = shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
+  const partial = unreachable.length > 0;
+  redraw(
+    byId("alerts-body"),
+    tag("p.problem", partial && alerts.length > 0 && "Without those of the shards that do not answer."),
+    record(alerts, "Alert", partial ? "Not known." : "No alerts."),
+  );
 }
 
 /**

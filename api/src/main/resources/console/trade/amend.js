@@ -1,9 +1,11 @@
 import { deliver, newId, path } from "../net/api.js";
-import { ask, field } from "../ui/dialog.js";
-import { fill, tag } from "../ui/dom.js";
+import { ask, field, Retype } from "../ui/dialog.js";
+import { element, fill, say, tag } from "../ui/dom.js";
 import { count } from "../ui/format.js";
 import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
-import { sideLabel } from "./words.js";
+import { isAnyPrice, sideLabel } from "./words.js";
+
+const FIGURE_REFUSED = ["size-limit", "value-limit", "position-limit", "distance-limit", "below-filled", "invalid"];
 
 /**
  * Sends only the fields that were typed in. The others follow the order, which may be changed elsewhere meanwhile.
@@ -20,11 +22,16 @@ export function askToAmend(order, orders) {
   const [size, limit] = fields.querySelectorAll("input");
   /** @type {Set<EventTarget | null>} */
   const typedIn = new Set();
+  const warning = element("p.notice.warn", { role: "alert" });
   let amendId = "";
+  let warned = false;
   fields.addEventListener("input", ({ target }) => {
     typedIn.add(target);
     // Until the next edit, confirming again repeats the same amendment, which cannot apply twice.
     amendId = newId();
+    warned = false;
+    const typed = typedIn.has(limit) && parseLimit(limit.value, order.side);
+    say(warning, typed && isAnyPrice(typed) ? `A limit of ${typed} ${order.side}s at any price.` : "");
   });
 
   /** @param {HTMLInputElement} input @param {string} value */
@@ -46,17 +53,27 @@ export function askToAmend(order, orders) {
   orders.addEventListener("change", follow);
   const dialog = ask({
     title: `Amend order ${order.orderId}`,
-    content: [about, fields],
+    content: [about, fields, warning],
     verb: "Amend order",
     action: async () => {
       const change = {
         ...(typedIn.has(size) && { size: parseSize(size.value) }),
         ...(typedIn.has(limit) && { limit: parseLimit(limit.value, order.side) }),
       };
-      if (typedIn.size === 0) throw new Error("Type a new size or a new limit.");
-      if (change.size === 0) throw new Error(SIZE_RULE);
-      if (change.limit === "") throw new Error(LIMIT_RULE);
-      orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change })).body);
+      if (typedIn.size === 0) throw new Retype(size, "Type a new size or a new limit.");
+      if (change.size === 0) throw new Retype(size, SIZE_RULE);
+      if (change.limit === "") throw new Retype(limit, LIMIT_RULE);
+      if (warning.textContent && !warned) {
+        warned = true;
+        throw new Retype(limit, "Not sent yet. Confirm again to trade at any price, or type another limit.");
+      }
+      try {
+        orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change })).body);
+      } catch (caught) {
+        const { code, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
+        if (!FIGURE_REFUSED.includes(code)) throw caught;
+        throw new Retype(code === "distance-limit" || !typedIn.has(size) ? limit : size, message);
+      }
     },
   });
   dialog.addEventListener("close", () => orders.removeEventListener("change", follow));

@@ -2,12 +2,14 @@ import { get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
+import { holdUnderPointer } from "../ui/hold.js";
 import { state } from "../ui/table.js";
 import { venueClass, venueLabel, venueNames } from "../ui/venues.js";
 
 const LEVELS_SHOWN = 40;
 /** Bars are scaled to the levels near the top, so that one large order far away does not flatten them. */
 const LEVELS_SCALED = 15;
+const HELD_MS = 2000;
 const CENT = 10_000;
 
 /** @typedef {import("../net/types.js").Book} Book */
@@ -18,6 +20,7 @@ export function startBook(ticket) {
   /** @type {Book} */
   let book = { bids: [], asks: [] };
   let whenEmpty = "";
+  const held = holdUnderPointer(byId("book"), HELD_MS);
 
   function draw() {
     const shown = [book.bids, book.asks].map((levels) => levels.slice(0, LEVELS_SHOWN));
@@ -40,7 +43,7 @@ export function startBook(ticket) {
     everyMs: 250,
     load: () =>
       ticket.contract.name ? get(path`/v1/books/${ticket.contract.name}`, { outcome: ticket.value("outcome") }) : null,
-    show,
+    show: (/** @type {Book} */ next) => (held() && book.bids.length + book.asks.length > 0) || show(next),
     refused: (detail) => show({ bids: [], asks: [] }, detail),
   });
 
@@ -79,6 +82,11 @@ function rows(levels, taker, largest, ticket) {
     const row = tag(within ? "tr.within" : "tr", ...(taker === "buy" ? cells : cells.reverse()));
     const reaching = limitReaching(level, sign);
     row.dataset.aim = `${taker} at ${reaching}`;
+    row.dataset.aimKind = taker;
+    row.addEventListener("missed", () => {
+      ticket.begin(taker, "");
+      say(byId("ticket-problem"), "That price had just moved, so there is no limit. Click one again, or type it.");
+    });
     // On the press, because the row may have been redrawn by the time of the release.
     row.addEventListener("mousedown", (event) => {
       event.preventDefault();

@@ -22,6 +22,8 @@ export function startContracts(ticket) {
   let foundFor = null;
   /** Whether to open the contract that the search names, once it is answered. */
   let awaited = false;
+  /** Whether the open contract's name has just been typed, and no key has picked it yet. */
+  let unpicked = false;
 
   /** @type {LongList<Contract>} */
   const list = new LongList({
@@ -29,14 +31,14 @@ export function startContracts(ticket) {
     key: ({ name }) => name,
     row: ({ name, title }) => element("div.row", { role: "option", title }, tag("b", name), tag("span.faint", title)),
     onSelect: (contract) => {
-      awaited = false;
+      awaited = unpicked = false;
       ticket.choose(contract);
     },
     settled: () => foundFor === wanted(),
   });
 
   function close() {
-    awaited = false;
+    awaited = unpicked = false;
     ticket.close();
   }
 
@@ -45,7 +47,7 @@ export function startContracts(ticket) {
     const match = named(found, foundFor);
     if (!match) return;
     ticket.choose(match, true);
-    awaited = false;
+    [awaited, unpicked] = [false, true];
   }
 
   const poll = new Poll({
@@ -64,8 +66,8 @@ export function startContracts(ticket) {
   });
 
   search.addEventListener("input", () => {
+    close();
     awaited = wanted() !== "";
-    ticket.close();
     list.startOver();
     openAwaited();
     poll.restart();
@@ -76,7 +78,13 @@ export function startContracts(ticket) {
     return awaited || ticket.contract.name !== "";
   };
   const move = (/** @type {KeyboardEvent} */ event) => list.move(event);
-  focusKeys(search, { ArrowUp: move, ArrowDown: move, Enter: leaveSearch });
+  // People press Down to pick what they have typed, so the first one stays on C3 and does not go on to C30.
+  const pickOrMove = (/** @type {KeyboardEvent} */ event) => {
+    if (!unpicked) return move(event);
+    unpicked = false;
+    return true;
+  };
+  focusKeys(search, { ArrowUp: move, ArrowDown: pickOrMove, Enter: leaveSearch });
   focusKeys(byId("contract-rows"), { Enter: leaveSearch });
   ticket.addEventListener("market", () => list.mark(ticket.contract.name));
   close();

@@ -33,7 +33,7 @@ const SEEN = [
 /** @param {import("../net/types.js").Summary} order */
 export function summary(order) {
   const until = order.expireAt ? ` until ${time(order.expireAt)}` : "";
-  const terms = [`${termsText(order)}, ${order.timeInForce.toUpperCase()}${until}`, optionsText(order)];
+  const terms = [termsText(order) + until, optionsText(order)];
   const took = duration(lastActiveMillis(order) - epochMillis(order.createdAt));
   return tag(
     "div",

@@ -48,7 +48,7 @@ export function startSubmission(trader, ticket, orders, listener) {
       setUnconfirmed(null);
       // The id comes back too: should an earlier attempt turn up after all, sending again cannot make a second order.
       if (ticket.edits === editsWhenSent)
-        ticket.set({ size: String(request.size), clientOrderId: request.clientOrderId });
+        ticket.set({ size: String(request.size), limit: request.limit, clientOrderId: request.clientOrderId });
       if (error.neverEntered)
         return report(request, "bad", "Never entered: it reached no leader in time, and cannot trade.");
       report(request, "bad", `Refused: ${error.message}.`);
@@ -68,9 +68,14 @@ export function startSubmission(trader, ticket, orders, listener) {
   /** An order that cannot leave now must not leave later, so the person learns why. */
   function onEnter() {
     const unaimed = ticket.aimedAt ? "" : "Begin an order with B or S, or type its size.";
-    const why = unconfirmed ? "The order before it has no answer yet." : ticket.lack() || unaimed;
+    const closed = ticket.contract.name ? "" : "No contract is open.";
+    const why = unconfirmed ? "The order before it has no answer yet." : closed || unaimed;
+    const lack = ticket.lack();
     if (why) {
       say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${why}`);
+    } else if (lack) {
+      say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${lack.rule}`);
+      ticket.retype(lack.field);
     } else if (document.activeElement?.matches("input:not(.figure)")) {
       // These fields take any keys, so the ones before this Enter may have been meant for another order.
       byId("send").focus();
@@ -86,8 +91,8 @@ export function startSubmission(trader, ticket, orders, listener) {
     if (!terms || unconfirmed) return;
     const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
     const request = { ...terms, enterBy, clientOrderId: ticket.value("clientOrderId") || newId() };
-    // The size is cleared with the id, so that a second click has nothing to send.
-    ticket.set({ size: "", clientOrderId: newId() });
+    // A second click must have nothing to send, and the next order must not trade at this one's limit.
+    ticket.set({ size: "", limit: "", clientOrderId: newId() });
     ticket.focusSize();
     byId("ticket-options").removeAttribute("open"); // To make room for the answer.
     editsWhenSent = ticket.edits;

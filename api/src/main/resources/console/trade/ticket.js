@@ -1,7 +1,7 @@
 import { newId } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
-import { capitalised } from "../ui/format.js";
+import { capitalised, exactDuration } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
 import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, timeMistake } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
@@ -60,9 +60,10 @@ export class Ticket extends EventTarget {
 
   /**
    * @param {import("../net/types.js").Contract} contract
-   * @param {boolean} awaited it is the one whose name was typed, so a limit that was typed since is meant for it
+   * @param {boolean} awaited it is the one whose name was typed, so what was typed since is meant for it
    */
   choose(contract, awaited = false) {
+    if (!awaited && contract.name !== this.contract.name) this.#clear();
     this.contract = contract;
     if (awaited) this.#limitFor = this.#marketAndSide();
     this.#changed();
@@ -70,21 +71,36 @@ export class Ticket extends EventTarget {
 
   /** Nothing can be sent until a contract is chosen and a limit is typed for it. */
   close() {
-    this.#field("limit").value = "";
+    this.#clear();
     this.choose(NO_CONTRACT);
+  }
+
+  /** What was set for one contract is not meant for the next. The account says whose orders they all are, so it stays. */
+  #clear() {
+    const account = this.value("account");
+    this.form.reset();
+    this.#field("account").value = account;
+    this.#field("clientOrderId").value = newId();
   }
 
   /** @param {string} side @param {string} [limit] */
   begin(side, limit) {
     this.set({ side });
-    if (limit) this.set({ limit });
+    if (limit !== undefined) this.set({ limit });
     this.focusSize();
     this.aimedAt = true;
+    say(byId("ticket-problem"), "");
   }
 
   focusSize() {
-    this.#field("size").focus();
-    this.#field("size").select();
+    this.retype("size");
+  }
+
+  /** What is typed next replaces what this field holds. @param {string} name */
+  retype(name) {
+    this.#field(name).closest("details")?.toggleAttribute("open", true);
+    this.#field(name).focus();
+    this.#field(name).select();
   }
 
   /** While an earlier order's fate is unknown, the next one can be typed but not sent. @param {boolean} waiting */
@@ -101,18 +117,19 @@ export class Ticket extends EventTarget {
   /** @returns {import("../net/types.js").Terms | null} null until the ticket is complete */
   terms() {
     const [side, outcome, timeInForce] = ["side", "outcome", "timeInForce"].map((name) => this.value(name));
-    if (this.lack()) return null;
+    if (!this.contract.name || this.lack()) return null;
     const size = parseSize(this.value("size"));
     const terms = { contract: this.contract.name, side, outcome, size, limit: this.limit(), timeInForce };
     const expiry = () => new Date(routers.now() + parseDuration(this.value("life"))).toISOString();
     return { ...terms, ...(timeInForce === "gtd" && { expireAt: expiry() }), ...this.#options() };
   }
 
-  /** Why the ticket is not complete; else "". */
+  /** The first field that is empty or wrong. @returns {{field: string, rule: string} | null} */
   lack() {
-    if (!this.contract.name) return "No contract is open.";
-    if (!parseSize(this.value("size"))) return SIZE_RULE;
-    return this.limit() ? this.#timeMistake() : LIMIT_RULE;
+    if (!parseSize(this.value("size"))) return { field: "size", rule: SIZE_RULE };
+    if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
+    const rule = this.#timeMistake();
+    return rule ? { field: this.value("timeInForce") === "gtd" ? "life" : "workFor", rule } : null;
   }
 
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
@@ -173,7 +190,8 @@ export class Ticket extends EventTarget {
     const terms = this.terms();
     const intent = `${capitalised(this.value("side"))} ${this.value("outcome").toUpperCase()}`;
     const send = byId("send");
-    say(send, terms ? termsText(terms) : this.contract.name ? `${intent} of ${this.contract.name}` : intent);
+    const life = terms?.expireAt ? ` for ${exactDuration(parseDuration(this.value("life")))}` : "";
+    say(send, terms ? termsText(terms) + life : this.contract.name ? `${intent} of ${this.contract.name}` : intent);
     send.className = this.value("side");
     send.toggleAttribute("disabled", !terms || this.#waiting);
   }

@@ -99,10 +99,13 @@ export function lastActiveMillis({ updatedAt, corrections, children = [] }) {
 export const childNumber = (childId) => childId.split("-")[1];
 
 /** An order in one line, the same on the button that sends it and in every answer. @param {Terms} terms */
-export function termsText({ side, size, outcome, contract, limit }) {
-  const anyPrice = Number(limit) === 0 || Number(limit) === 1 ? " (any price)" : "";
-  return `${capitalised(side)} ${count(size)} ${outcome.toUpperCase()} of ${contract}, limit ${limit}${anyPrice}`;
+export function termsText({ side, size, outcome, contract, limit, timeInForce }) {
+  const what = `${capitalised(side)} ${count(size)} ${outcome.toUpperCase()} of ${contract}`;
+  return `${what}, limit ${limit}${isAnyPrice(limit) ? " (any price)" : ""}, ${timeInForce.toUpperCase()}`;
 }
+
+/** @param {string} limit a valid one */
+export const isAnyPrice = (limit) => Number(limit) === 0 || Number(limit) === 1;
 
 /** "" if it has none. @param {import("../net/types.js").Options} options */
 export function optionsText({ workForMs, postOnly, venues, account }) {

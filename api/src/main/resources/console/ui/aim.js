@@ -1,5 +1,7 @@
 // Every press of the pointer passes here first. A hand cannot stop in time when the page moves, so a press acts only if
 // it would have done the same a moment ago. That goes for one that lands on nothing, too.
+// Targets of one `data-aim-kind` have part of their effect in common. If one has only replaced another, it gets a `missed`
+// event, so that it can do that part.
 
 import { oncePerFrame } from "./dom.js";
 import { stopKeyboard } from "./keyboard.js";
@@ -10,9 +12,11 @@ const TARGETS =
   ":is(#app, dialog) :is([data-aim], a, button, summary, label, :is(input, select, textarea):not(label *)), #banners";
 /** The browser animates a scroll for about this long after the wheel or key that asked for it. */
 const SCROLLS_FOR_MS = 300;
+/** No press in these sets any part of an order. */
+const APART_FROM_TICKET = "#blotter, #detail, #operations, dialog";
 const MOVED = "The click did nothing, because its target had just moved";
 
-/** @typedef {{aim: string, frame: Element, left: number, top: number, right: number, bottom: number}} Place */
+/** @typedef {{aim: string, kind: string | null, frame: Element, left: number, top: number, right: number, bottom: number}} Place */
 
 /** @type {Map<string, Place>} */
 let places = new Map();
@@ -46,18 +50,22 @@ export function startAim() {
   const onPress = (event) => {
     const target = /** @type {Element} */ (event.target).closest(TARGETS);
     pressed = target?.matches("[data-aim]") ? null : target;
-    refused = justChanged(event.clientX, event.clientY);
+    const moved = movedAt(event.clientX, event.clientY);
+    refused = moved.length > 0;
     mayDragScrollbar = !target;
     if (!refused) return;
     swallow(event);
-    stopKeyboard(MOVED);
+    const kind = target?.getAttribute("data-aim-kind");
+    if (kind && moved.every((place) => place.kind === kind)) target?.dispatchEvent(new Event("missed"));
+    else stopAfterMiss(moved);
   };
   /** @param {MouseEvent} event */
   const onRelease = (event) => {
     if (mayDragScrollbar) scrollAskedAt = performance.now();
     mayDragScrollbar = false;
     const under = document.elementFromPoint(event.clientX, event.clientY);
-    if (pressed && !pressed.contains(under) && justChanged(event.clientX, event.clientY)) stopKeyboard(MOVED);
+    const moved = pressed && !refused && !pressed.contains(under) ? movedAt(event.clientX, event.clientY) : [];
+    if (moved.length > 0) stopAfterMiss(moved);
   };
   addEventListener("pointerdown", onPress, { capture: true });
   addEventListener("pointerup", onRelease, { capture: true });
@@ -65,13 +73,23 @@ export function startAim() {
   addEventListener("click", (event) => refused && event.detail > 0 && swallow(event), { capture: true });
 }
 
+/** @param {Place[]} moved what the press may have been meant for */
+function stopAfterMiss(moved) {
+  stopKeyboard(MOVED, !moved.every(({ frame }) => frame.closest(APART_FROM_TICKET)));
+}
+
 /** Whether a press at this point does something else than it did a moment ago. @param {number} x @param {number} y */
-export function justChanged(x, y) {
+export const justChanged = (x, y) => movedAt(x, y).length > 0;
+
+/** The places that have just been taken or left at this point. @param {number} x @param {number} y */
+function movedAt(x, y) {
   survey();
   const reachable = [...document.querySelectorAll("dialog[open]")].at(-1);
   /** @param {Place} place */
   const covers = ({ left, top, right, bottom }) => left <= x && x < right && top <= y && y < bottom;
-  return changes.some(({ place, kept }) => covers(place) && !kept.some(covers) && (reachable?.contains(place.frame) ?? true));
+  return changes
+    .filter(({ place, kept }) => covers(place) && !kept.some(covers) && (reachable?.contains(place.frame) ?? true))
+    .map(({ place }) => place);
 }
 
 /** What a press on it does. @param {Element} node */
@@ -112,7 +130,7 @@ function placeOf(node) {
   const frame = node.closest(".body, .panel, dialog") ?? document.body;
   const [{ left, top, right, bottom }, view] = [node.getBoundingClientRect(), frame.getBoundingClientRect()];
   const inView = { top: Math.max(top, view.top), bottom: Math.min(bottom, view.bottom) };
-  return { aim: aimOf(node), frame, left, right, ...inView };
+  return { aim: aimOf(node), kind: node.getAttribute("data-aim-kind"), frame, left, right, ...inView };
 }
 
 /** Summed over it and all that it is in. @param {Element | null} node @returns {{offset: number, extent: number}} */

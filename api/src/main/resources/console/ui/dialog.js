@@ -3,6 +3,15 @@ import { formFailed } from "./keyboard.js";
 
 const STILL_IN_DOUBT = "An earlier attempt got no answer, and may or may not have been saved.";
 
+/** An action's failure that a new figure in one field can put right. */
+export class Retype extends Error {
+  /** @param {HTMLInputElement} field @param {string} why */
+  constructor(field, why) {
+    super(why);
+    this.field = field;
+  }
+}
+
 /**
  * Asks before acting. The dialog stays open, with the reason, if the action fails.
  * @param {object} question
@@ -41,7 +50,12 @@ export function ask({ title, content, verb, dangerous = false, action }) {
       const { message, unknown } = /** @type {import("../net/api.js").ApiError} */ (caught);
       say(problem, inDoubt && !unknown ? `${message.replace(/\.$/, "")}. ${STILL_IN_DOUBT}` : message);
       inDoubt ||= unknown;
-      formFailed();
+      if (caught instanceof Retype) {
+        // The typist may not have seen the refusal, so from here on a key that is no part of a figure is a lost one.
+        form.toggleAttribute("data-figures-only", true);
+        caught.field.focus();
+        caught.field.select();
+      } else formFailed();
     } finally {
       setBusy(false);
     }

@@ -1,5 +1,6 @@
 // Every key passes here first. People type ahead of the page, and once one key has been lost, those that follow mean
-// something else. So a key either has its effect, or disarms the page and stops the keyboard until a fresh start.
+// something else. So a key either has its effect, or stops the keyboard until a fresh start. The ticket outlives one such
+// key. It is closed if that key would have chosen what to trade, or if the typist goes on without having noticed.
 
 import { byId, say } from "./dom.js";
 import { browserActsOn, isTextField, TYPES } from "./native-keys.js";
@@ -16,7 +17,10 @@ export const keyboard = new EventTarget();
 const scopes = [];
 /** @type {WeakMap<EventTarget, Record<string, Action>>} */
 const owners = new WeakMap();
-let stopped = false;
+/** Why the keyboard is stopped; "" while it is not. */
+let stoppedBy = "";
+/** Whether this stop has closed the contract. */
+let closed = false;
 let typing = false;
 
 /**
@@ -44,11 +48,16 @@ export function formFailed() {
   if (typing) stopKeyboard(LOST);
 }
 
-/** @param {string} cause */
-export function stopKeyboard(cause) {
-  stopped = true;
-  say(byId("keys-banner"), `${cause}. The contract is closed, and keys are ignored. Press / or Esc, or click.`);
-  disarm();
+/**
+ * @param {string} cause
+ * @param {boolean} choosing what was lost may have chosen the contract, the side or the outcome
+ */
+export function stopKeyboard(cause, choosing = false) {
+  stoppedBy ||= cause;
+  closed ||= choosing;
+  const effect = closed ? "The contract is closed, and keys are ignored" : "The ticket is kept, but keys are ignored";
+  say(byId("keys-banner"), `${stoppedBy}. ${effect}. Press / or Esc, or click.`);
+  if (closed) disarm();
   keyboard.dispatchEvent(new Event("stop"));
 }
 
@@ -81,8 +90,13 @@ function onKey(event) {
 
   const action = owners.get(target)?.[key] ?? (takes(target, key) ? undefined : shortcutFor(key));
   if (key === "Escape" || (key === "/" && action)) goOn();
-  if (!stopped && !(action ? action(event) : browserActsOn(event))) stopKeyboard(LOST);
-  if (stopped || action) event.preventDefault();
+  if (stoppedBy) {
+    // Backspace is how a typist takes a slip back.
+    stopKeyboard(LOST, key !== "Backspace");
+  } else if (!(action ? action(event) : browserActsOn(event))) {
+    stopKeyboard(LOST, /^[/bsyn]$/.test(key) || target.closest("#contracts") !== null);
+  }
+  if (stoppedBy || action) event.preventDefault();
 }
 
 /** @param {string} key */
@@ -110,6 +124,6 @@ function disarm() {
 }
 
 function goOn() {
-  stopped = false;
+  [stoppedBy, closed] = ["", false];
   say(byId("keys-banner"), "");
 }

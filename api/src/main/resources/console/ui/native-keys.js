@@ -13,6 +13,7 @@ export function browserActsOn({ key, repeat, target }) {
   if (key === "Tab" || node.matches("select")) return true;
   // A form reports for itself whether it did what Enter asked.
   if (key === "Enter") return !repeat && node.matches("form input, button, summary, a");
+  if (node.closest("[data-figures-only]") && TYPES.test(key) && !/[\d.,]/.test(key)) return false;
   if (isTextField(node)) return edits(node, key, repeat);
   if (key === " " && node.matches("input, button, summary")) return true;
   if (key.startsWith("Arrow") && node.matches("[type=radio]")) return true;
@@ -21,10 +22,10 @@ export function browserActsOn({ key, repeat, target }) {
   return /^(Arrow\w+|Page\w+|Home|End| )$/.test(key) && focusedPanel;
 }
 
-/** A key that is held down to empty a field may run on. @param {HTMLInputElement} field @param {string} key @param {boolean} held */
+/** Keys that empty a field may run on. @param {HTMLInputElement} field @param {string} key @param {boolean} held */
 function edits({ value, maxLength, selectionStart, selectionEnd }, key, held) {
   const selects = selectionStart !== selectionEnd;
-  if (key === "Backspace") return held || selects || selectionStart !== 0;
+  if (key === "Backspace") return held || selects || selectionStart !== 0 || value === "";
   if (key === "Delete") return held || selects || selectionEnd !== value.length;
   if (key === " " || TYPES.test(key)) return selects || value.length !== maxLength;
   return /^(ArrowLeft|ArrowRight|Home|End)$/.test(key);

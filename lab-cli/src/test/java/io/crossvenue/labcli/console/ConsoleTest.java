@@ -147,7 +147,7 @@ class ConsoleTest extends ConsoleFixture {
         browser.sees("#history", "operator", "kill");
         browser.click("#to-trade");
         browser.sees(ORDER, "Cancelled");
-        browser.type("#ticket [name=size]", "5", ENTER);
+        browser.type("#ticket [name=size]", "5", TAB, "0.45", ENTER);
         browser.sees("#ticket-result", "Refused", "kill switch");
 
         browser.click("#to-operations");

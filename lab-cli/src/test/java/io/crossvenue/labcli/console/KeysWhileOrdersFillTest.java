@@ -47,8 +47,8 @@ class KeysWhileOrdersFillTest extends ConsoleFixture {
                     const terms = `${order.size.toLocaleString("en-US")} ${order.outcome.toUpperCase()} of ${order.contract}`;
                     sent[order.clientOrderId + order.enterBy] ??= {
                         id: order.clientOrderId,
-                        shown: shown.replace(" (any price)", ""),
-                        asked: `${side} ${terms}, limit ${order.limit} ${order.timeInForce} in ${order.contract}`,
+                        shown: shown.replace(" (any price)", "").replace(/ for [\\d,]+ \\w+/, ""),
+                        asked: `${side} ${terms}, limit ${order.limit}, ${order.timeInForce.toUpperCase()} ${order.timeInForce} in ${order.contract}`,
                         typed: [order.side, order.size, order.outcome, order.contract, order.limit].join(" "),
                     };
                 }
@@ -73,6 +73,8 @@ class KeysWhileOrdersFillTest extends ConsoleFixture {
         for (int round = 0; round < ROUNDS; round++) {
             String contract = "C" + (10 + round);
             lookedAt.add(restAndMaybeFill(random, contract, 10 + round));
+            // A sent limit is not kept, so it is put back. That leaves a ticket which a stray Enter could send.
+            browser.run("document.querySelector('#ticket [name=limit]').value = '0.45'");
             type(random, "5000" + TAB.toString().repeat(random.nextBoolean() ? 0 : random.nextInt(6)));
             String order = "yb" + (100 + round) + TAB + "0.31" + ENTER;
             type(
@@ -102,6 +104,7 @@ class KeysWhileOrdersFillTest extends ConsoleFixture {
         Random random = start(seed);
         for (int round = 0; round < ROUNDS; round++) {
             restAndMaybeFill(random, "C" + round, 10 + round);
+            browser.run("document.querySelector('#ticket [name=limit]').value = '0.45'");
             StringBuilder keys = new StringBuilder("7");
             random.ints(25, 0, ANY_KEYS.length()).forEach(at -> keys.append(ANY_KEYS.charAt(at)));
             type(random, keys.toString());

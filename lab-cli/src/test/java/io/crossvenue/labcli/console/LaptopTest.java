@@ -68,7 +68,7 @@ class LaptopTest extends ConsoleFixture {
         browser.sees("#asks tr", "cedar");
         browser.press("b10000000", TAB, "0.60", ENTER);
         browser.sees(ORDER, "Filled 10,000,000");
-        browser.press("b10000000");
+        browser.press("b10000000", TAB, "0.60");
         browser.sees("#preview", "Fills now 10,000,000");
         String figures = ORDER + " .number, #book td.number, #preview dd, #detail dd, #send";
         browser.seesWhole(figures);

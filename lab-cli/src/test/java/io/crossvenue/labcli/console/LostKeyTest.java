@@ -2,6 +2,7 @@ package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.openqa.selenium.Keys.ARROW_DOWN;
+import static org.openqa.selenium.Keys.ARROW_LEFT;
 import static org.openqa.selenium.Keys.ARROW_UP;
 import static org.openqa.selenium.Keys.BACK_SPACE;
 import static org.openqa.selenium.Keys.DELETE;
@@ -12,6 +13,7 @@ import static org.openqa.selenium.Keys.TAB;
 
 import io.crossvenue.labcli.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,7 +38,7 @@ class LostKeyTest extends ConsoleFixture {
         openContract(0, key, "C1");
         restBuy();
         browser.sees("#detail-body", "resting");
-        browser.press("5000");
+        browser.press("5000", TAB, "0.45");
         CLUSTER.setBook(browser.texts(".timeline .venue").get(0), "C1", "", "0.35 50");
         browser.sees("#detail-body", "Filled");
 
@@ -59,7 +61,7 @@ class LostKeyTest extends ConsoleFixture {
         openContract(0, key, "C2");
         restBuy();
         browser.sees("#detail-body", "resting");
-        browser.press("5000", TAB, TAB, TAB, TAB, TAB);
+        browser.press("5000", TAB, "0.45", TAB, TAB, TAB, TAB);
         browser.sees("#send:focus", "Buy 5,000");
 
         browser.press("a60", ENTER);
@@ -88,7 +90,7 @@ class LostKeyTest extends ConsoleFixture {
 
         browser.press("a0", ENTER);
         browser.sees("dialog", "Size is a whole number");
-        browser.press("500", ENTER);
+        browser.press("b500", TAB, "0.55", ENTER, "600", TAB, "0.56", ENTER);
 
         assertStoppedWith(1);
         assertThat(savedOrders(trader).at("/0/size").asInt()).isEqualTo(100);
@@ -111,10 +113,8 @@ class LostKeyTest extends ConsoleFixture {
                 List.of(ESCAPE, "/C5", ENTER, ARROW_UP),
                 List.of(ARROW_DOWN),
                 List.of(PAGE_DOWN),
-                List.of(BACK_SPACE, BACK_SPACE),
-                List.of(BACK_SPACE, DELETE),
-                List.of(BACK_SPACE, ENTER),
-                List.of(TAB, "7", ENTER));
+                List.of(ARROW_LEFT, BACK_SPACE),
+                List.of(BACK_SPACE, DELETE));
         for (List<CharSequence> keys : lost) {
             reopenWithAReadyTicket("C5");
             browser.press(keys.toArray(CharSequence[]::new));
@@ -125,6 +125,29 @@ class LostKeyTest extends ConsoleFixture {
         assertStoppedWith(0);
     }
 
+    @Test
+    void aSlipKeepsTheTicketAndARefusedFieldIsRetyped() {
+        openContract(0, key, "C6");
+        browser.click("#ticket [value=gtc]");
+        browser.press(ESCAPE, "nb5o", TAB, "0,45", ENTER);
+        browser.sees("#ticket-problem", "Not sent. Size is");
+        browser.press("5", BACK_SPACE, BACK_SPACE, "50", ENTER);
+        browser.sees("#ticket-problem", "Not sent. Limit is");
+        browser.press("0.45", PAGE_DOWN);
+        browser.sees("#keys-banner", "The ticket is kept");
+        browser.press(ESCAPE, "b", ENTER);
+        browser.sees("#detail-body", "Buy 50 NO of C6, limit 0.45, GTC", "resting");
+
+        operate("PATCH", "/v1/admin/traders/T" + trader + "/limits", Map.of("orderSize", 500));
+        browser.press(ESCAPE, "a7o", ENTER);
+        browser.sees("dialog", "Size is a whole number");
+        browser.press("700", ENTER);
+        browser.sees("dialog", "over the limit of 500");
+        browser.press("70", ENTER);
+        browser.sees(ORDER, "Buy NO 70");
+        browser.sees("#ticket-contract", "C6");
+    }
+
     /** Leaves the size selected. */
     private void reopenWithAReadyTicket(String contract) {
         browser.press(ESCAPE, "/", contract, ENTER);
@@ -133,11 +156,12 @@ class LostKeyTest extends ConsoleFixture {
         browser.sees("#send:enabled", "Buy 5,000");
     }
 
-    /** An order that had left would be on its way, or saved. */
+    /** The typist goes on, blind, with a whole order. One that had left would be on its way, or saved. */
     private void assertStoppedWith(int orders) {
+        browser.sees("#keys-banner", "keys are ignored");
+        browser.press("b9", TAB, "0.55", ENTER);
         assertThat(browser.texts("#ticket-result")).noneMatch(text -> text.contains("Sending"));
         assertThat(savedOrders(trader)).hasSize(orders);
-        browser.sees("#keys-banner", "keys are ignored");
         browser.sees("#ticket-contract", "No contract is open");
     }
 

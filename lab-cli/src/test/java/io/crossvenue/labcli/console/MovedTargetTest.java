@@ -89,7 +89,17 @@ class MovedTargetTest extends ConsoleFixture {
         settle(children.get(0));
         browser.seesNo(first);
         assertClickDoesNothing();
+
+        // The alert of the second settlement does not push down that of the first while the pointer is on it.
+        browser.run("delete performance.now");
+        browser.press(ESCAPE);
+        aimAt("#alerts .order-links button");
+        String pointedAt = browser.texts("#alerts .order-links button").get(0);
         settle(children.get(1));
+        browser.seesNo("#unknown button");
+        browser.mouse(true);
+        browser.mouse(false);
+        browser.sees("#opened-name", pointedAt.split("-")[0]);
     }
 
     @Test
@@ -102,6 +112,7 @@ class MovedTargetTest extends ConsoleFixture {
         browser.sees(ORDER, "C3");
 
         assertClickDoesNothing();
+        browser.sees("#ticket-contract", "C2");
         browser.press(DELETE);
         browser.sees("#detail-body", "Select an order");
         assertThat(savedOrders(0).findValuesAsText("status")).containsOnly("working");
@@ -129,15 +140,42 @@ class MovedTargetTest extends ConsoleFixture {
     void aPriceThatChangesUnderThePointerDoesNotBecomeTheLimit() {
         CLUSTER.setBook("alder", "C4", "", "0.50 100");
         openContract(0, CLUSTER.key(1), "C4");
+        browser.press("b5", TAB, "0.99");
         aimAt("#asks tr");
+        // The pointer has rested for so long that the book is no longer held.
+        browser.run("const later = performance.now() + 5000; performance.now = () => later;");
 
         CLUSTER.setBook("alder", "C4", "", "0.70 100");
         browser.sees("#asks tr", "0.7000");
 
-        assertClickDoesNothing();
+        browser.mouse(true);
+        browser.mouse(false);
+        browser.sees("#ticket-problem", "That price had just moved");
         browser.press("100", ENTER);
+        browser.sees("#ticket [name=limit]:focus");
+        browser.sees("#ticket-contract", "C4");
         browser.seesNo("#ticket-result");
         assertThat(savedOrders(1)).isEmpty();
+    }
+
+    @Test
+    void theBookIsHeldStillUnderThePointerSoAClickGetsThePriceThatWasSeen() {
+        CLUSTER.setBook("alder", "C0", "", "0.50 100");
+        openContract(0, CLUSTER.key(11), "C0");
+        aimAt("#asks tr");
+
+        CLUSTER.setBook("alder", "C0", "", "0.70 100");
+        browser.hold("GET /v1/books/");
+        browser.release();
+        Browser.eventually(() -> assertThat((Long) browser.run("return held")).isGreaterThan(3));
+        browser.mouse(true);
+        browser.mouse(false);
+        browser.press("7");
+
+        browser.sees("#send", "Buy 7 YES of C0, limit 0.52");
+        browser.sees("#book.held");
+        browser.run("delete performance.now");
+        browser.sees("#book:not(.held) #asks tr", "0.7000");
     }
 
     @Test

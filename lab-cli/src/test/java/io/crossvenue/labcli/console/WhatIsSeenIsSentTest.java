@@ -147,7 +147,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees("#keys-banner", "keys are ignored");
         browser.press("/C12", ENTER);
         browser.sees("#ticket-contract", "C12");
-        browser.press("s", TAB, "0.65", ENTER);
+        browser.press("ns25", TAB, "0.65", ENTER);
 
         browser.sees("#ticket-result", "Sell 25 NO of C12, limit 0.65", "Accepted");
         assertThat(saved()).containsExactly("sell 25 no C12 0.65", "buy 10 yes C11 0.55");
@@ -162,7 +162,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         buyOnceOpen("C13", 2);
         browser.press("/C1");
         browser.sees("#book-name", "C1 YES");
-        browser.press(ARROW_DOWN, ARROW_DOWN, ENTER);
+        browser.press(ARROW_DOWN, ARROW_DOWN, ARROW_DOWN, ENTER);
         browser.sees("#contract-rows [aria-selected=true]", "C11");
         buyOnceOpen("C11", 3);
 
@@ -195,6 +195,43 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
 
         browser.sees("#ticket-contract", "No contract is open");
         assertThat(saved()).isEmpty();
+    }
+
+    @Test
+    void anOrderInheritsNoLimitAndANewContractGetsANewTicket() {
+        operate("PUT", "/v1/admin/contracts/C30", Map.of("title", "Thirty", "listings", listedAs("THIRTY")));
+        openContract(0, key, "C2");
+        browser.click("#ticket [value=gtc]");
+        browser.press(ESCAPE, "nb5", TAB, "0.10");
+        browser.sees("#send", "Buy 5 NO of C2, limit 0.10, GTC");
+        browser.press(ENTER);
+        browser.sees("#ticket-result", "Accepted");
+        browser.press("b5000", ENTER);
+        browser.sees("#ticket-problem", "Not sent. Limit is");
+
+        browser.press("/C3");
+        browser.sees("#book-name", "C3 YES");
+        browser.press(ARROW_DOWN, ENTER);
+        buyOnceOpen("C3", 6);
+
+        assertThat(saved("contract", "size", "outcome", "timeInForce"))
+                .containsExactly("C3 6 yes ioc", "C2 5 no gtc");
+    }
+
+    @Test
+    void anAmendmentToAnyPriceIsConfirmedTwice() {
+        rest(key, "C3");
+        openContract(0, key, "C3");
+        browser.click(ORDER);
+        browser.press("a", TAB, "1", ENTER);
+        browser.sees("dialog", "A limit of 1 buys at any price", "Not sent yet");
+        assertThat(saved()).containsExactly("buy 100 yes C3 0.45");
+
+        browser.press(ENTER);
+        browser.sees(ORDER, "1.0000");
+        browser.seesNo("dialog");
+        browser.press(DELETE);
+        browser.sees(ORDER, "Cancelled");
     }
 
     @Test
@@ -310,7 +347,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.click("#ticket-venues [value=alder]");
         browser.type("#ticket-work input", "0");
         browser.press(ESCAPE, "b5", TAB, "1", ENTER);
-        browser.sees("#ticket-result", "limit 1 (any price); one round; only alder", "Accepted");
+        browser.sees("#ticket-result", "limit 1 (any price), IOC; one round; only alder", "Accepted");
 
         browser.click("#ticket [value=gtc]");
         browser.click("#ticket-options summary");
@@ -337,7 +374,10 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.sees("#detail-body", "Working", "resting");
 
         CLUSTER.setBook("birch", "C19", "", "0.50 70");
-        browser.press("/C19", ENTER, "b10", TAB, "0.55");
+        browser.press("/C19", ENTER);
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-venues [value=alder]");
+        browser.press(ESCAPE, "b10", TAB, "0.55");
         browser.sees("#preview-body", "Passed over: 70 from 0.50 on birch (not among the order's venues)");
     }
 
