@@ -36,6 +36,30 @@ that never arrived. What follows such a key is still a valid order, for whatever
 A native drop-down list takes keys that the page never hears of, so the ticket's lists use `appearance: base-select`. A browser
 without it keeps that gap while a list is open. Free-text fields take any key, so Enter in them moves to the button and sends nothing.
 
+## A slip should not cost the ticket
+
+The rule above made every slip cost a new search. In a trial of 0.4.0, a third of the clicks on a live book were refused, and each closed the contract. So did
+every mistyped size. The ticket also kept too much: after an order at any price, `b5000` and Enter bought at any price again.
+
+Closing the contract guards against one thing, which is a typist who believes that something else is chosen. So the question was when that can be so.
+
+| Option | Result |
+|---|---|
+| Never close, and only stop the keyboard | Not built. Esc lifts the stop, and people press it blind, so `C12` without its slash, Esc and an order would trade the old contract. |
+| Close when an Enter is ignored | Not built. Esc also leaves the search, so the same keys get through. |
+| **Keep the ticket through one lost key, and close at the next** | Chosen. A lost key that chooses (`/`, `B`, `S`, `Y`, `N`, or any in the contracts' panel) closes at once. |
+
+A refused size or limit is no lost key. The field is selected, so the keys of a blind next order replace it and do not lengthen it. That is not enough in the amendment's dialog:
+`b5000`, Tab, `0.55`, Enter is refused there too, but the size and limit of the order after that would amend the order. So after a refusal the dialog treats a letter as a lost key.
+
+| Option for the book | Result |
+|---|---|
+| Hold it for as long as the pointer is over it | Not built. The pointer stays there after each click, so the book would stay old while the trader types. |
+| Take the price that was at that point 0.6 s ago | Not built. A quick hand has seen the newer price, and the page cannot tell which was meant. |
+| **Hold it until the pointer has rested for 2 s** | Chosen. If a price still moves just before a click, the click sets the side and empties the limit. |
+
+A click that misses a part of the ticket still closes the contract, since a missed *Sell* would leave a buy. The share of refused clicks has not been measured again.
+
 ## Signing out
 
 Each router's address has its own session storage, and a page cannot clear another's. Visiting every address at sign-out

@@ -1,3 +1,4 @@
+import { inPlainWords } from "./refusals.js";
 import { routers } from "./routers.js";
 import { savedKey, signOut } from "./session.js";
 
@@ -65,7 +66,7 @@ export async function attempt(method, path, { body, headers, key = savedKey(), d
     if (response.status === 401 && key === savedKey()) signOut(true);
     const { detail, code, shardsWithIt } = await response.json();
     if (!detail) throw new Error("only a balancer answered, and it may have passed the request on");
-    throw new ApiError(response.status, detail, code, shardsWithIt?.length > 0);
+    throw new ApiError(response.status, inPlainWords(code, detail), code, shardsWithIt?.length > 0);
   } catch (error) {
     if (error instanceof ApiError) throw error;
     routers.suspect();

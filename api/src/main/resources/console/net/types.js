@@ -53,7 +53,7 @@
  * @typedef {{venue: string, price: string, netPrice: string, size: number, own?: number}} Level
  * @typedef {{venue: string, state: string, halted: boolean, loggedOn: boolean, minSize: number}} Listing
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
- * @typedef {{name: string, title: string}} Contract
+ * @typedef {{name: string, title: string, state?: string, closesAt?: string, results?: {venue: string, payout: string}[]}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
  * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, comparedSize: number, passedOver: PassedOver[]}} Comparison
  *
@@ -82,7 +82,7 @@
  * @property {boolean} ready
  * @property {string} waitingFor
  * @property {string[]} venuesInReach
- * @property {boolean} logonsFailed
+ * @property {string[]} logonsFailedAt
  *
  * @typedef {object} VenueHealth
  * @property {string} name
@@ -103,10 +103,14 @@
  * @property {number} ageMs
  * @property {number} queries
  *
+ * @typedef {{orderId: string, trader: string, contract: string}} PausedOrder
+ *
  * @typedef {object} ShardHealth
  * @property {number} shard
  * @property {number} openOrders
  * @property {number} pausedOrders
+ * @property {PausedOrder[]} oldestPaused
+ * @property {{contract: string, venue: string, symbol: string}[]} crossedListings
  * @property {number} unknownChildren
  * @property {string} [lostHistory]
  * @property {Kill[]} kills in force on this shard

@@ -1,8 +1,9 @@
 import { deliver } from "../net/api.js";
+import { routers } from "../net/routers.js";
 import { ask } from "../ui/dialog.js";
 import { button, byId, formById, inputById, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
-import { describeKill } from "../ui/kills.js";
+import { describeKill, describeKills } from "../ui/kills.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
 import { lostHistory } from "./lost-history.js";
@@ -27,6 +28,8 @@ const COLUMNS = [
 let onSwitched = () => {};
 /** @type {string | null} */
 let revisionOnShow = null;
+/** @type {import("../net/types.js").Health} */
+let healthOnShow = { replicas: [], shards: [], unreachable: [] };
 
 /** @param {string | null} revision the desk's, as the page is about to show it */
 export function noteRevision(revision) {
@@ -45,7 +48,7 @@ export function startKillSwitch(onChange) {
 
 /** @param {import("../net/types.js").Health} health */
 export function showKills(health) {
-  const { shards, unreachable } = health;
+  const { shards, unreachable } = (healthOnShow = health);
   const lines = killsAnywhere(health).map((kill) => ({ kill, gaps: gapsOf(kill, health) }));
   const partial = unreachable.length > 0;
   const none = shards.length === 0 ? "" : partial ? `No switch is on for ${named(shards)}.` : "No switch is on.";
@@ -64,23 +67,64 @@ export function askToSwitch(kill, on) {
     title: `${on ? "Kill" : "Resume"} trading for ${describeKill(kill)}?`,
     content: [
       tag("p.notice.bad", !on && kill.scope === "desk" && lostHistory()),
-      tag("p", consequence(kill, on)),
+      tag("p", on ? killing(kill) : resuming(kill)),
       tag("p.faint", "This is recorded under your name."),
     ],
     verb: on ? "Kill trading" : "Resume trading",
     dangerous: on,
-    action: () => deliver("PUT", "/v1/admin/kills", { ...kill, on }, { seen }).finally(onSwitched),
+    action: async (_, onRepeat) => {
+      const repeating = () => onRepeat(on ? `The kill is not confirmed. ${wayOut()}` : "");
+      try {
+        await deliver("PUT", "/v1/admin/kills", { ...kill, on }, { seen, onRepeat: repeating });
+      } catch (caught) {
+        const error = /** @type {import("../net/api.js").ApiError} */ (caught);
+        if (on) error.message = failedKill(error);
+        throw error;
+      } finally {
+        onSwitched();
+      }
+    },
   });
 }
 
-/** @param {Kill} kill @param {boolean} on */
-function consequence({ scope }, on) {
-  if (scope === "venue") {
-    return on
-      ? "Children working there are cancelled, and their orders are routed to the other venues."
-      : "Children are sent there again. This also lifts a halt that the venue brought on itself.";
+/** @param {import("../net/api.js").ApiError} error */
+function failedKill({ message, unknown, judged }) {
+  const cause = message.replace(/\.$/, "");
+  return `${unknown ? cause : `Nothing was killed: ${cause}`}. ${judged ? "" : wayOut()}`;
+}
+
+function wayOut() {
+  const pull = `crossvenue admin pull ${routers.reach === "unreachable" ? "ROUTER" : routers.status.id}`;
+  return `Orders may still be filling. While a shard has no leader, "${pull}" on that router's machine cancels all of the desk's children.`;
+}
+
+/** @param {Kill} kill */
+function killing({ scope }) {
+  return scope === "venue"
+    ? "Children working there are cancelled, and their orders are routed to the other venues."
+    : "Its open orders are cancelled at every venue, and new ones are refused. Resuming will not bring them back.";
+}
+
+/** It promises nothing that another switch, or a venue's own halt, prevents. @param {Kill} kill */
+function resuming(kill) {
+  const others = killsAnywhere(healthOnShow).filter((other) => describeKill(other) !== describeKill(kill));
+  if (others.some(({ scope }) => scope === "desk")) {
+    return "This switch goes off, but nothing trades while the one for the whole desk is on.";
   }
-  return on
-    ? "Its open orders are cancelled at every venue, and new ones are refused. Resuming will not bring them back."
-    : "New orders are accepted again. Those that were cancelled stay cancelled.";
+  const halted = new Set(
+    healthOnShow.shards.flatMap(({ venues }) => venues.filter((venue) => venue.selfHalted).map(({ name }) => name)),
+  );
+  if (kill.scope === "venue") {
+    return halted.has(kill.name ?? "")
+      ? `This switch goes off, but ${kill.name} has halted trading, and gets no children until it ends that itself.`
+      : "Children may be sent there again. This also lifts a quarantine.";
+  }
+  const overlapping = others.filter(({ scope }) => scope !== kill.scope);
+  return [
+    "New orders are accepted again. Those that were cancelled stay cancelled.",
+    overlapping.length > 0 && `Trading stays stopped for ${describeKills(overlapping)}.`,
+    halted.size > 0 && `Halted by the venue: ${[...halted].join(", ")}.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
 }

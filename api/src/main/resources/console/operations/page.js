@@ -4,7 +4,7 @@ import { byId, tag } from "../ui/dom.js";
 import { time } from "../ui/format.js";
 import { holdUnderPointer } from "../ui/hold.js";
 import { redraw } from "../ui/redraw.js";
-import { table } from "../ui/table.js";
+import { excerpt, table } from "../ui/table.js";
 import { noteRevision, showKills, startKillSwitch } from "./kill-switch.js";
 import { startLatencyChart } from "./latency-chart.js";
 import { showLostHistory } from "./lost-history.js";
@@ -61,8 +61,11 @@ export function startOperations(onKillChange) {
 function showAlerts({ shards, unreachable }) {
   const alerts = shards.flatMap((shard) => shard.alerts).sort((a, b) => Date.parse(b.at) - Date.parse(a.at));
   const partial = unreachable.length > 0;
+  const crossed = shards.flatMap((shard) => shard.crossedListings).map(({ contract, venue }) => `${contract} on ${venue}`);
+  const advice = 'Correct them, or run "crossvenue admin confirm CONTRACT VENUE".';
   redraw(
     byId("alerts-body"),
+    tag("p.problem", crossed.length > 0 && excerpt(`Crossed listings, which orders do not use: ${crossed.join(", ")}.`), crossed.length > 0 && ` ${advice}`),
     tag("p.problem", partial && alerts.length > 0 && "Without those of the shards that do not answer."),
     record(alerts, "Alert", partial ? "Not known." : "No alerts."),
   );

@@ -6,7 +6,8 @@ import { capitalised, count, NONE } from "../ui/format.js";
 import { excerpt, state, table } from "../ui/table.js";
 
 /** @typedef {import("../net/types.js").Replica} Replica */
-/** @typedef {{router: number, replica?: Replica}} Line a router that cannot be reached has no replica to show */
+/** @typedef {import("../net/types.js").ShardHealth} ShardHealth */
+/** @typedef {{router: number, replica?: Replica, shard?: ShardHealth}} Line a router that cannot be reached has no replica to show */
 
 const BEFORE_STEP = ". Next: ";
 
@@ -17,7 +18,7 @@ const COLUMNS = [
   { title: "Role", cell: ({ replica }) => role(replica) },
   { title: "Term", style: "number", cell: ({ replica }) => (replica ? count(replica.term) : NONE) },
   { title: "Applied", style: "number", cell: ({ replica }) => (replica ? count(replica.appliedIndex) : NONE) },
-  { title: "Venues", style: "number", cell: ({ replica }) => (replica ? venuesInReach(replica) : NONE) },
+  { title: "Venues", style: "number", cell: ({ replica, shard }) => (replica ? venuesInReach(replica, shard) : NONE) },
 ];
 
 /** What the routers say of themselves while none is serving. It needs no key. */
@@ -27,8 +28,8 @@ export function ownReports() {
   return replicaTable([...byRouter.values()].flat(), [problem]);
 }
 
-/** @param {Replica[]} replicas @param {string[]} problems */
-export function replicaTable(replicas, problems) {
+/** @param {Replica[]} replicas @param {string[]} problems @param {ShardHealth[]} shards those whose leaders have answered */
+export function replicaTable(replicas, problems, shards = []) {
   const heard = (/** @type {number} */ id) =>
     replicas.some(({ router }) => router === id) ||
     routers.answers.some((status) => status.id === id && status.shards.length === 0);
@@ -36,7 +37,11 @@ export function replicaTable(replicas, problems) {
   /** @type {Line[]} */
   const lines = [
     ...routers.status.routers.filter(({ id }) => !heard(id)).map(({ id }) => ({ router: id })),
-    ...sorted.map((replica) => ({ router: replica.router, replica })),
+    ...sorted.map((replica) => ({
+      router: replica.router,
+      replica,
+      shard: shards.find(({ shard }) => shard === replica.shard),
+    })),
   ];
   const waits = sorted.filter((replica) => replica.waitingFor);
   return [
@@ -57,10 +62,17 @@ function role(replica) {
   return state(replica.role === "leader" ? "good" : "done", name);
 }
 
-/** @param {Replica} replica */
-function venuesInReach({ venuesInReach: venues, logonsFailed }) {
-  const label = logonsFailed ? state("bad", "No logon") : venues.length ? count(venues.length) : state("bad", "0");
-  return element("span", { title: `Feeds heard: ${venues.join(", ") || "none"}` }, label);
+/**
+ * A replica remembers a failed logon until it leads again, but that is no trouble once its shard's leader is logged on there.
+ * @param {Replica} replica
+ * @param {ShardHealth} [shard]
+ */
+function venuesInReach({ venuesInReach: venues, logonsFailedAt }, shard) {
+  const lacking = logonsFailedAt.filter((name) => !shard?.venues.some((venue) => venue.name === name && venue.loggedOn));
+  const heard = venues.length ? count(venues.length) : state("bad", "0");
+  const failed = logonsFailedAt.length > 0 ? `. When it last led, it could not log on to ${logonsFailedAt.join(", ")}` : "";
+  const label = lacking.length > 0 ? tag("span.no-logon", `No logon: ${lacking.join(", ")}`) : heard;
+  return element("span", { title: `Feeds heard: ${venues.join(", ") || "none"}${failed}` }, label);
 }
 
 /** The cause may be cut short, but never the step that an operator must take. @param {Replica} replica */

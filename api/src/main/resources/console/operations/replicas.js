@@ -1,8 +1,9 @@
 import { routers } from "../net/routers.js";
-import { byId, say } from "../ui/dom.js";
+import { byId } from "../ui/dom.js";
 import { count } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { markFresh, markStale } from "../ui/stale.js";
+import { pausedOrders } from "./paused-orders.js";
 import { ownReports, replicaTable } from "./replica-table.js";
 
 /** Health is asked for every second, and may itself take a second. */
@@ -14,7 +15,7 @@ let shownAt = 0;
 export function startReplicas() {
   routers.addEventListener("change", () => {
     if (routers.reach !== "serving") {
-      draw(ownReports(), "");
+      draw(ownReports(), []);
     } else if (Date.now() - shownAt > STALE_MS && byId("replicas").checkVisibility()) {
       markStale(byId("replicas"));
     }
@@ -25,16 +26,15 @@ export function startReplicas() {
 export function showReplicas({ replicas, shards, unreachable }) {
   if (routers.reach !== "serving") return;
   const open = shards.reduce((sum, shard) => sum + shard.openOrders, 0);
-  const paused = shards.reduce((sum, shard) => sum + shard.pausedOrders, 0);
   const problems = unreachable.map(({ shard, detail }) => `Shard ${shard} does not answer: ${detail}`);
-  const note = unreachable.length ? "" : `Orders: ${count(open)} open, ${count(paused)} paused`;
-  draw(replicaTable(replicas, problems), note);
+  const note = unreachable.length ? [] : [`Orders: ${count(open)} open, `, pausedOrders(shards)];
+  draw(replicaTable(replicas, problems, shards), note);
 }
 
-/** @param {Node[]} content @param {string} note */
+/** @param {Node[]} content @param {import("../ui/dom.js").Content[]} note */
 function draw(content, note) {
   redraw(byId("replicas-body"), ...content);
-  say(byId("replicas-note"), note);
+  redraw(byId("replicas-note"), ...note);
   shownAt = Date.now();
   markFresh(byId("replicas"));
 }

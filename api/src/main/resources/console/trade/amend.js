@@ -8,6 +8,16 @@ import { isAnyPrice, sideLabel } from "./words.js";
 const FIGURE_REFUSED = ["size-limit", "value-limit", "position-limit", "distance-limit", "below-filled", "invalid"];
 
 /**
+ * What an order's size is counted against. The blotter shows what stands after corrections, but those free no size and use none.
+ * @param {import("../net/types.js").Summary} order
+ */
+function usedUp({ filled, traded }) {
+  const standing = `the ${count(traded.size)} traded`;
+  if (traded.size < filled) return `${standing} and the ${count(filled - traded.size)} busted, which is not traded again`;
+  return traded.size > filled ? `${count(filled)} of ${standing}. Late fills do not count against it` : standing;
+}
+
+/**
  * Sends only the fields that were typed in. The others follow the order, which may be changed elsewhere meanwhile.
  * @param {import("../net/types.js").Summary} order
  * @param {import("./orders.js").Orders} orders
@@ -44,7 +54,7 @@ export function askToAmend(order, orders) {
   function follow() {
     const now = orders.get(order.orderId) ?? order;
     const terms = now.amending ?? now;
-    fill(about, sideLabel(now), ` of ${now.contract}. The size is the total, with the ${count(now.filled)} filled.`);
+    fill(about, sideLabel(now), ` of ${now.contract}. The size is the total, with ${usedUp(now)}.`);
     offer(size, String(terms.size));
     offer(limit, terms.limit);
   }
@@ -55,7 +65,7 @@ export function askToAmend(order, orders) {
     title: `Amend order ${order.orderId}`,
     content: [about, fields, warning],
     verb: "Amend order",
-    action: async () => {
+    action: async (_, onRepeat) => {
       const change = {
         ...(typedIn.has(size) && { size: parseSize(size.value) }),
         ...(typedIn.has(limit) && { limit: parseLimit(limit.value, order.side) }),
@@ -68,7 +78,7 @@ export function askToAmend(order, orders) {
         throw new Retype(limit, "Not sent yet. Confirm again to trade at any price, or type another limit.");
       }
       try {
-        orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change })).body);
+        orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change }, { onRepeat })).body);
       } catch (caught) {
         const { code, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
         if (!FIGURE_REFUSED.includes(code)) throw caught;

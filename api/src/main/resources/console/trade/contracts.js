@@ -4,9 +4,10 @@
 import { get } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, element, inputById, say, tag } from "../ui/dom.js";
-import { count, counted } from "../ui/format.js";
+import { capitalised, count, counted } from "../ui/format.js";
 import { focusKeys } from "../ui/keyboard.js";
 import { LongList } from "../ui/long-list.js";
+import { contractState } from "./words.js";
 
 const SHOWN_MAX = 200;
 
@@ -29,7 +30,10 @@ export function startContracts(ticket) {
   const list = new LongList({
     viewport: byId("contract-rows"),
     key: ({ name }) => name,
-    row: ({ name, title }) => element("div.row", { role: "option", title }, tag("b", name), tag("span.faint", title)),
+    row: ({ name, title, state = "open" }) => {
+      const ended = state !== "open" && tag("span.ended", capitalised(state));
+      return element("div.row", { role: "option", title }, tag("b", name), ended, tag("span.faint", title));
+    },
     onSelect: (contract) => {
       awaited = unpicked = false;
       ticket.choose(contract);
@@ -62,8 +66,14 @@ export function startContracts(ticket) {
       say(byId("contract-count"), all ? counted(total, "contract") : `${count(contracts.length)} of ${count(total)}`);
       byId("no-contracts").hidden = total > 0;
       openAwaited();
+      showState();
     },
   });
+
+  /** The list is asked for again and again, so it is newer than the ticket's copy. */
+  function showState() {
+    say(byId("book-state"), contractState(found.find(({ name }) => name === ticket.contract.name) ?? ticket.contract));
+  }
 
   search.addEventListener("input", () => {
     close();
@@ -86,7 +96,10 @@ export function startContracts(ticket) {
   };
   focusKeys(search, { ArrowUp: move, ArrowDown: pickOrMove, Enter: leaveSearch });
   focusKeys(byId("contract-rows"), { Enter: leaveSearch });
-  ticket.addEventListener("market", () => list.mark(ticket.contract.name));
+  ticket.addEventListener("market", () => {
+    list.mark(ticket.contract.name);
+    showState();
+  });
   close();
   poll.restart();
 

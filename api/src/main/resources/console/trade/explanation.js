@@ -1,7 +1,7 @@
 // Where an order stands, and why it went where it did.
 
 import { tag } from "../ui/dom.js";
-import { count, duration, epochMillis, money, price, time } from "../ui/format.js";
+import { count, deadline, duration, epochMillis, money, price, time } from "../ui/format.js";
 import { figures, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
 import { corrections } from "./corrections.js";
@@ -32,7 +32,7 @@ const SEEN = [
 
 /** @param {import("../net/types.js").Summary} order */
 export function summary(order) {
-  const until = order.expireAt ? ` until ${time(order.expireAt)}` : "";
+  const until = order.expireAt ? ` until ${deadline(order.expireAt)}` : "";
   const terms = [termsText(order) + until, optionsText(order)];
   const took = duration(lastActiveMillis(order) - epochMillis(order.createdAt));
   return tag(

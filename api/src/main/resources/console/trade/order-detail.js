@@ -3,6 +3,7 @@
 import { deliver, get, path } from "../net/api.js";
 import { Poll } from "../net/poll.js";
 import { byId, fill, say, tag } from "../ui/dom.js";
+import { counted } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { askToAmend } from "./amend.js";
 import { explain, summary } from "./explanation.js";
@@ -14,6 +15,8 @@ export function startOrderDetail(orders) {
   /** @type {import("./orders.js").Row | undefined} */
   let selected;
   let finalShown = false;
+  /** @type {Set<string>} the orders whose cancels have had no answer yet */
+  const cancelling = new Set();
   const whenNone = [...body.childNodes];
 
   const poll = new Poll({
@@ -56,13 +59,23 @@ export function startOrderDetail(orders) {
   async function sendCancel(order) {
     const problem = byId("detail-problem");
     const onRepeat = () => say(problem, `No answer yet to the cancel of ${order.orderId}. Repeating it.`);
+    setCancelling(order.orderId, true);
     try {
       orders.merge((await deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat })).body);
       say(problem, "");
     } catch (caught) {
       const { unknown, message } = /** @type {import("../net/api.js").ApiError} */ (caught);
       say(problem, `Cancel of ${order.orderId} ${unknown ? "is in doubt" : "failed"}: ${message}.`);
+    } finally {
+      setCancelling(order.orderId, false);
     }
+  }
+
+  /** @param {string} orderId @param {boolean} waiting */
+  function setCancelling(orderId, waiting) {
+    if (waiting) cancelling.add(orderId);
+    else cancelling.delete(orderId);
+    say(byId("detail-waiting"), cancelling.size ? `Sending ${counted(cancelling.size, "cancel")}…` : "");
   }
 
   orders.addEventListener("change", () => {

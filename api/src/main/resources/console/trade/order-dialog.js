@@ -54,6 +54,7 @@ function askToCancel(order) {
     content: [tag("p", `${termsText(order)}. It may still fill.`), tag("p.faint", "This is recorded under your name.")],
     verb: "Cancel order",
     dangerous: true,
-    action: () => deliver("DELETE", path`/v1/orders/${order.orderId}`).then(() => poll.restart()),
+    action: (_, onRepeat) =>
+      deliver("DELETE", path`/v1/orders/${order.orderId}`, null, { onRepeat }).then(() => poll.restart()),
   });
 }

@@ -2,6 +2,7 @@ import { byId, inputById } from "../ui/dom.js";
 import { always, keyboard, shortcuts } from "../ui/keyboard.js";
 import { startBlotter } from "./blotter.js";
 import { startBook } from "./book.js";
+import { startCancelAll } from "./cancel-all.js";
 import { startContracts } from "./contracts.js";
 import { startCorrectionNotice } from "./correction-notice.js";
 import { startOrderDetail } from "./order-detail.js";
@@ -17,12 +18,13 @@ export function startTrade(me, orders) {
   const ticket = new Ticket();
   const detail = startOrderDetail(orders);
   const blotter = startBlotter(orders, detail.show);
-  startCorrectionNotice(orders);
+  startCorrectionNotice(me.name, orders);
+  startCancelAll(orders);
   startBook(ticket);
   startPreview(ticket);
   startSubmission(me.name, ticket, orders, {
     // Delete and A must not act on an earlier order by mistake, nor on this one in place of one that was picked since.
-    onSent: () => blotter.select(""),
+    onEntered: () => blotter.select(""),
     onAccepted: (orderId) => blotter.selected() || blotter.select(orderId),
   });
   const contracts = startContracts(ticket);

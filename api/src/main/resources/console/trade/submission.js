@@ -14,7 +14,8 @@ import { optionsText, termsText } from "./words.js";
  * @param {string} trader
  * @param {import("./ticket.js").Ticket} ticket
  * @param {import("./orders.js").Orders} orders
- * @param {{onSent: () => void, onAccepted: (orderId: string) => void}} listener
+ * @param {{onEntered: () => void, onAccepted: (orderId: string) => void}} listener `onEntered`: the typist may believe
+ *   that an order has left
  */
 export function startSubmission(trader, ticket, orders, listener) {
   const storageKey = `crossvenue.unconfirmed.${trader}`;
@@ -35,7 +36,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     const onRepeat = () => report(request, "warn", "No answer yet. Repeating the same order, which cannot trade twice.");
     setUnconfirmed(request);
     report(request, "good", "Sending…");
-    listener.onSent();
+    listener.onEntered();
     try {
       const { body: order } = await deliver("POST", "/v1/orders", request, { inDoubt, onRepeat });
       setUnconfirmed(null);
@@ -76,6 +77,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     } else if (lack) {
       say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${lack.rule}`);
       ticket.retype(lack.field);
+      listener.onEntered();
     } else if (document.activeElement?.matches("input:not(.figure)")) {
       // These fields take any keys, so the ones before this Enter may have been meant for another order.
       byId("send").focus();

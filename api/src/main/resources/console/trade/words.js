@@ -95,6 +95,13 @@ export function lastActiveMillis({ updatedAt, corrections, children = [] }) {
   return corrections.length > 0 && ends.length > 0 ? Math.max(...ends) : epochMillis(updatedAt);
 }
 
+/** Whether a contract has closed or resolved, and what it pays; "" while it is open. @param {import("../net/types.js").Contract} contract */
+export function contractState({ state = "open", results = [] }) {
+  if (state === "open") return "";
+  const payouts = [...new Set(results.map(({ payout }) => payout))];
+  return state === "resolved" && payouts.length > 0 ? `Resolved: YES pays ${payouts.join(" or ")}` : capitalised(state);
+}
+
 /** @param {string} childId */
 export const childNumber = (childId) => childId.split("-")[1];
 

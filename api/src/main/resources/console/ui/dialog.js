@@ -19,21 +19,29 @@ export class Retype extends Error {
  * @param {import("./dom.js").Content[]} question.content
  * @param {string} question.verb the confirming button's label
  * @param {boolean} [question.dangerous]
- * @param {(fields: FormData) => Promise<unknown>} question.action
+ * @param {(fields: FormData, onRepeat: (advice?: string) => void) => Promise<unknown>} question.action calls `onRepeat`
+ *   when an attempt has had no answer
  */
 export function ask({ title, content, verb, dangerous = false, action }) {
   const problem = element("p.problem", { role: "alert" });
+  const waiting = element("span.waiting-note", { role: "status" });
   const confirm = element(dangerous ? "button.danger" : "button.primary", { type: "submit" }, verb);
   const back = button("Back", () => back.ariaDisabled || dialog.close());
   const form = /** @type {HTMLFormElement} */ (
-    element("form", { autocomplete: "off" }, tag("h2", title), ...content, problem, tag("div.actions", back, confirm))
+    element("form", { autocomplete: "off" }, tag("h2", title), ...content, problem, tag("div.actions", waiting, back, confirm))
   );
   const dialog = /** @type {HTMLDialogElement} */ (element("dialog", { "aria-label": title }, form));
 
   /** There is no going back on a request that has left, and no changing it. @param {boolean} busy */
   function setBusy(busy) {
     dialog.ariaBusy = confirm.ariaDisabled = back.ariaDisabled = busy ? "true" : null;
+    say(waiting, busy ? "Sending…" : "");
     dialog.setAttribute("closedby", busy ? "none" : "closerequest");
+  }
+
+  function onRepeat(advice = "") {
+    say(waiting, "No answer yet. Repeating…");
+    say(problem, advice);
   }
 
   let inDoubt = false;
@@ -44,7 +52,7 @@ export function ask({ title, content, verb, dangerous = false, action }) {
     setBusy(true);
     say(problem, "");
     try {
-      await action(new FormData(form));
+      await action(new FormData(form), onRepeat);
       dialog.close();
     } catch (caught) {
       const { message, unknown } = /** @type {import("../net/api.js").ApiError} */ (caught);

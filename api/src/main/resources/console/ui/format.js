@@ -5,6 +5,7 @@ const grouped = new Intl.NumberFormat("en-US");
 const dollars = new Intl.NumberFormat("en-US", { style: "currency", currency: "USD", signDisplay: "negative" });
 const clock = new Intl.DateTimeFormat("en-GB", { timeStyle: "medium" });
 const day = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short" });
+const dayOfYear = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium" });
 
 export const NONE = "–";
 
@@ -35,6 +36,10 @@ export function time(instant) {
   const date = new Date(instant);
   return isToday(instant) ? clock.format(date) : `${day.format(date)} ${clock.format(date)}`;
 }
+
+/** As `time`, but a date has its year, since this may be years ahead. @param {string} instant */
+export const deadline = (instant) =>
+  isToday(instant) ? time(instant) : `${dayOfYear.format(new Date(instant))} ${clock.format(new Date(instant))}`;
 
 /** @param {number} millis */
 export function duration(millis) {

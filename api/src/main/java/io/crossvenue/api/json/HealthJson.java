@@ -22,7 +22,8 @@ public final class HealthJson {
                 .flag("ready", status.ready())
                 .text("waitingFor", status.waitingFor())
                 .texts("venuesInReach", replica.contact().venues())
-                .flag("logonsFailed", replica.contact().logonsFailed());
+                .flag("logonsFailed", replica.contact().logonsFailed())
+                .texts("logonsFailedAt", replica.contact().failed());
     }
 
     public static void shard(JsonOut out, ShardHealth shard) {
@@ -37,6 +38,7 @@ public final class HealthJson {
                 .list("venues", shard.venues(), HealthJson::venue)
                 .list("unknownSymbols", shard.unknownSymbols(), HealthJson::listing)
                 .list("crossedListings", shard.crossedListings(), HealthJson::listing)
+                .list("oldestPaused", shard.oldestPaused(), HealthJson::paused)
                 .list("oldestUnknown", shard.oldestUnknown(), HealthJson::unknown)
                 .list(
                         "alerts",
@@ -66,6 +68,10 @@ public final class HealthJson {
                         venue.trouble() == null ? "" : venue.trouble().name().toLowerCase(Locale.ROOT))
                 .millis("roundTripMs", venue.roundTripMicros())
                 .number("openChildren", venue.openChildren());
+    }
+
+    private static void paused(JsonOut out, ShardHealth.PausedOrder order) {
+        out.text("orderId", order.orderId()).text("trader", order.trader()).text("contract", order.contract());
     }
 
     private static void unknown(JsonOut out, ShardHealth.UnknownChild child) {

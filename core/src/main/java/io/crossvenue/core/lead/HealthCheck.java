@@ -44,6 +44,13 @@ public final class HealthCheck {
                 router,
                 committed.orders().openCount(),
                 committed.orders().pausedCount(),
+                committed
+                        .orders()
+                        .paused()
+                        .limit(LISTED_MAX)
+                        .map(order -> new ShardHealth.PausedOrder(
+                                order.id(), order.key().trader(), order.key().contract()))
+                        .toList(),
                 committed.desk().venues().stream()
                         .map(venue -> venue(committed, leader, market, venue.name()))
                         .toList(),

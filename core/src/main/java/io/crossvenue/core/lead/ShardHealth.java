@@ -11,9 +11,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a shard's leader knows that an operator should.
  *
+ * @param oldestPaused the first hundred paused orders, oldest first
  * @param unknownChildren those that have waited 100 ms or more for an answer
  * @param oldestUnknown the first hundred of them, oldest first
- * @param alerts the last hundred contradictions and settlements by hand, newest first
+ * @param alerts the last hundred corrections, the last hundred settlements by hand and the last hundred others, newest first
  * @param lostHistory what was lost, what may be missing and how to go on; empty unless that has stopped trading
  * @param uncheckedVenues those that have yet to list their children after a start with no witness
  * @param unknownSymbols the first hundred
@@ -25,6 +26,7 @@ public record ShardHealth(
         int leader,
         int openOrders,
         int pausedOrders,
+        List<PausedOrder> oldestPaused,
         List<Venue> venues,
         int unknownChildren,
         List<UnknownChild> oldestUnknown,
@@ -57,6 +59,9 @@ public record ShardHealth(
             int openChildren,
             long childrenSent,
             long childrenRejected) {}
+
+    /** An order that has nothing working, and waits for a venue or an operator. */
+    public record PausedOrder(String orderId, String trader, String contract) {}
 
     /** A child whose size is held until its venue answers. */
     public record UnknownChild(

@@ -18,7 +18,6 @@ import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -44,7 +43,6 @@ import org.jspecify.annotations.Nullable;
  * the planner cannot reach a venue. A command that it refuses changes nothing.
  */
 public final class Ledger {
-    private static final int ALERTS_MAX = 100;
 
     private final OrderIds ids;
     private final Listener listener;
@@ -519,7 +517,7 @@ public final class Ledger {
     }
 
     void alert(Note alert) {
-        alerts = GrowingList.plus(alerts.subList(alerts.size() < ALERTS_MAX ? 0 : 1, alerts.size()), alert);
+        alerts = KeptAlerts.plus(alerts, alert, rules);
         listener.alerted(alert);
     }
 }

@@ -14,6 +14,8 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -49,8 +51,10 @@ public final class OrderTable {
 
     private final ByteWriter scratch = new ByteWriter(0);
 
+    /** The numbers of the paused orders. */
+    private final SortedSet<Long> paused = new TreeSet<>();
+
     private int open;
-    private int paused;
     private long openBytes;
 
     OrderTable(Collection<Order> orders) {
@@ -79,7 +83,7 @@ public final class OrderTable {
         other.byTrader.forEach((trader, orders) -> byTrader.put(trader, traders.get(orders.trader)));
         finished = new EndedOrders(other.finished);
         open = other.open;
-        paused = other.paused;
+        paused.addAll(other.paused);
         openBytes = other.openBytes;
     }
 
@@ -176,7 +180,12 @@ public final class OrderTable {
     }
 
     public int pausedCount() {
-        return paused;
+        return paused.size();
+    }
+
+    /** Oldest first. */
+    public Stream<Order> paused() {
+        return paused.stream().map(number -> at(byNumber.get(number)));
     }
 
     public int finishedCount() {
@@ -281,7 +290,11 @@ public final class OrderTable {
             byNumber.put(order.number(), (long) theirs.trader << Integer.SIZE | (long) slot << 1 | 1);
             open++;
         }
-        paused += (order.status() == Status.PAUSED ? 1 : 0) - (old != null && old.status() == Status.PAUSED ? 1 : 0);
+        if (order.status() == Status.PAUSED) {
+            paused.add(order.number());
+        } else if (old != null && old.status() == Status.PAUSED) {
+            paused.remove(order.number());
+        }
         openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
                 - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
         theirs.put(old, order);

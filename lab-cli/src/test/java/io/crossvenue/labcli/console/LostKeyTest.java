@@ -146,6 +146,12 @@ class LostKeyTest extends ConsoleFixture {
         browser.press("70", ENTER);
         browser.sees(ORDER, "Buy NO 70");
         browser.sees("#ticket-contract", "C6");
+
+        // This Delete is meant for the order that was refused, and not for the one before it.
+        browser.seesNo("dialog");
+        browser.press("b8o", TAB, "0.45", ENTER, ESCAPE, DELETE);
+        assertStoppedWith(1);
+        assertThat(savedOrders(trader).findValuesAsText("status")).containsExactly("working");
     }
 
     /** Leaves the size selected. */

@@ -152,7 +152,7 @@ class MovedTargetTest extends ConsoleFixture {
         browser.mouse(false);
         browser.sees("#ticket-problem", "That price had just moved");
         browser.press("100", ENTER);
-        browser.sees("#ticket [name=limit]:focus");
+        assertThat(browser.texts("#ticket [name=limit]:focus")).hasSize(1);
         browser.sees("#ticket-contract", "C4");
         browser.seesNo("#ticket-result");
         assertThat(savedOrders(1)).isEmpty();
@@ -173,7 +173,7 @@ class MovedTargetTest extends ConsoleFixture {
         browser.press("7");
 
         browser.sees("#send", "Buy 7 YES of C0, limit 0.52");
-        browser.sees("#book.held");
+        browser.sees("#book.held #asks tr", "0.5000");
         browser.run("delete performance.now");
         browser.sees("#book:not(.held) #asks tr", "0.7000");
     }

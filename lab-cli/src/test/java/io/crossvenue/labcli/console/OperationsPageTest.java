@@ -1,8 +1,10 @@
 package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.openqa.selenium.Keys.ESCAPE;
 
 import io.crossvenue.labcli.TestCluster;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -89,22 +91,73 @@ class OperationsPageTest extends ConsoleFixture {
     @Test
     void lostHistoryIsShownOnThePageAndAgainBeforeTradingResumes() {
         openOperations(0, CLUSTER.info().operatorKey());
-        // Only the page is under test, so the loss is put into the routers' answers.
-        browser.run("""
-                const real = fetch;
-                window.fetch = async (url, options) => {
-                    const answer = await real(url, options);
-                    if (!url.endsWith("/v1/admin/health")) return answer;
-                    const health = await answer.json();
-                    Object.assign(health.shards[0], {lostHistory: "fills may be missing", uncheckedVenues: ["cedar"]});
-                    return Response.json({...health, kills: [{scope: "desk"}]});
-                };
+        editHealth("""
+                Object.assign(health.shards[0], {lostHistory: "fills may be missing", uncheckedVenues: ["cedar"]});
+                health.kills = [{scope: "desk"}];
                 """);
 
         browser.sees("#loss-banner", "Shard 0: fills may be missing");
         browser.sees("#unchecked-banner", "cedar");
         browser.click("#kills-body button");
         browser.sees("dialog", "Resume trading for the whole desk?", "fills may be missing");
+    }
+
+    @Test
+    void aResumePromisesNothingThatAnotherStopPrevents() {
+        turn(Map.of("scope", "venue", "name", "cedar"), true);
+        turn(Map.of("scope", "desk"), true);
+        try {
+            openOperations(0, CLUSTER.info().operatorKey());
+            browser.sees("#kills-body", "The whole desk", "Venue cedar");
+            assertThat(resumeDialog("venue cedar")).contains("nothing trades while the one for the whole desk is on");
+            assertThat(resumeDialog("the whole desk")).contains("Trading stays stopped for");
+            turn(Map.of("scope", "desk"), false);
+            browser.seesNo("[aria-label='Resume the whole desk']");
+
+            editHealth("health.shards[0].venues.find(venue => venue.name === 'cedar').selfHalted = true");
+            browser.sees("#venue-health tr", "cedar", "halted by the venue");
+            assertThat(resumeDialog("venue cedar")).contains("cedar has halted trading");
+        } finally {
+            turn(Map.of("scope", "desk"), false);
+            turn(Map.of("scope", "venue", "name", "cedar"), false);
+        }
+    }
+
+    @Test
+    void theCountOfPausedOrdersLeadsToEach() {
+        turn(Map.of("scope", "venue", "name", "alder"), true);
+        Map<String, Object> order = new HashMap<>(Map.of("clientOrderId", "held", "contract", "C7", "side", "buy"));
+        order.putAll(Map.of("size", 5, "limit", "0.10", "timeInForce", "gtc", "venues", List.of("alder")));
+        String id = CLUSTER.call(0, "POST", "/v1/orders", CLUSTER.key(1), order)
+                .get("orderId")
+                .asText();
+        openOperations(0, CLUSTER.info().operatorKey());
+
+        browser.click("#replicas-note button");
+        browser.sees("#paused tr", id + " T1 C7");
+        browser.click("#paused tr[data-key='" + id + "'] button");
+        browser.sees("#opened", "of T1", "Held, because");
+
+        CLUSTER.call(0, "DELETE", "/v1/orders/" + id, CLUSTER.key(1), null);
+        browser.seesNo("#paused tr[data-key='" + id + "']");
+    }
+
+    @Test
+    void troubleWithAVenueOrAListingIsNamedWhileItLasts() {
+        openOperations(0, CLUSTER.info().operatorKey());
+        editHealth("""
+                const [shard] = health.shards;
+                const cedar = shard.venues.find(venue => venue.name === "cedar");
+                health.replicas[0].logonsFailedAt.push("cedar");
+                Object.assign(cedar, window.mended ? {trouble: "rejecting"} : {loggedOn: false});
+                shard.crossedListings.push({contract: "C17", venue: "birch", symbol: "X"});
+                """);
+        browser.sees("#replicas", "No logon: cedar");
+        browser.sees("#alerts", "Crossed listings", "C17 on birch", "admin confirm");
+
+        browser.run("window.mended = true");
+        browser.sees("#venue-health .bad", "Rejecting every child");
+        assertThat(browser.texts("#replicas").get(0)).doesNotContain("No logon");
     }
 
     @Test
@@ -140,5 +193,33 @@ class OperationsPageTest extends ConsoleFixture {
                 .isEqualTo(selected)
                 .asString()
                 .contains(name);
+    }
+
+    /** Where only the page is under test, this script puts a trouble into each {@code health} that the routers answer. */
+    private void editHealth(String script) {
+        browser.run("""
+                const real = fetch;
+                window.fetch = async (url, options) => {
+                    const answer = await real(url, options);
+                    if (!url.endsWith("/v1/admin/health")) return answer;
+                    const health = await answer.json();
+                    %s
+                    return Response.json(health);
+                };
+                """.formatted(script));
+    }
+
+    private String resumeDialog(String switchName) {
+        browser.click("#kills [aria-label='Resume " + switchName + "']");
+        String text = browser.texts("dialog").get(0);
+        browser.press(ESCAPE);
+        browser.seesNo("dialog");
+        return text;
+    }
+
+    private void turn(Map<String, String> kill, boolean on) {
+        Map<String, Object> body = new HashMap<>(kill);
+        body.put("on", on);
+        operate("PUT", "/v1/admin/kills", body);
     }
 }

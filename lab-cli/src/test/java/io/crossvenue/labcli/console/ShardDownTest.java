@@ -92,6 +92,25 @@ class ShardDownTest extends ConsoleFixture {
     }
 
     @Test
+    void aKillWithNoLeaderSaysThatItFailedAndWhatIsLeftToDo() {
+        openOperations(SPECTATOR, CLUSTER.info().operatorKey());
+        browser.sees("#kills-body", "No switch is on.");
+        kill(0, 1);
+        browser.sees("#kills-body", "Not known for shards 0, 1");
+        browser.hold("GET /v1/admin/health");
+        browser.sees("#kills .stale-mark", "Stale since");
+        assertThat(browser.run("const {scrollWidth, clientWidth} = document.querySelector('#kills'); "
+                        + "return scrollWidth - clientWidth"))
+                .isEqualTo(0L);
+        browser.seesWhole("#kill-desk, #kills .stale-mark");
+
+        browser.click("#kill-desk");
+        browser.click(CONFIRM);
+
+        browser.sees("dialog", "Nothing was killed", "may still be filling", "admin pull " + SPECTATOR);
+    }
+
+    @Test
     void aResumeIsSavedOnceAndOverridesNoLaterKill() {
         operate("PUT", "/v1/admin/traders/T5", Map.of("role", "operator"));
         switchDesk(CLUSTER.info().operatorKey(), true);

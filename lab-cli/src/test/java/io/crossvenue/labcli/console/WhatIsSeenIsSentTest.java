@@ -214,8 +214,7 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         browser.press(ARROW_DOWN, ENTER);
         buyOnceOpen("C3", 6);
 
-        assertThat(saved("contract", "size", "outcome", "timeInForce"))
-                .containsExactly("C3 6 yes ioc", "C2 5 no gtc");
+        assertThat(saved("contract", "size", "outcome", "timeInForce")).containsExactly("C3 6 yes ioc", "C2 5 no gtc");
     }
 
     @Test

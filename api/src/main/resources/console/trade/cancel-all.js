@@ -1,0 +1,24 @@
+import { deliver } from "../net/api.js";
+import { ask } from "../ui/dialog.js";
+import { byId, tag } from "../ui/dom.js";
+import { counted } from "../ui/format.js";
+
+/** The dialog opens with the focus on Back, so a stray Enter cancels nothing. @param {import("./orders.js").Orders} orders */
+export function startCancelAll(orders) {
+  byId("cancel-all").addEventListener("click", () =>
+    ask({
+      title: "Cancel all your orders?",
+      content: [
+        tag("p", `You have ${counted(orders.openCount, "open order")}. This cancels every one, whatever the filter shows and wherever it was entered.`),
+        tag("p.faint", "Each may fill until its venues confirm."),
+      ],
+      verb: "Cancel all",
+      dangerous: true,
+      action: (_, onRepeat) =>
+        deliver("DELETE", "/v1/orders", null, { onRepeat }).catch((error) => {
+          if (error.partlySaved) error.message = `${error.message.replace(/\.$/, "")}. Confirm again to reach the other shards.`;
+          throw error;
+        }),
+    }),
+  );
+}
