@@ -90,6 +90,7 @@ class AnyOrderTest extends ConsoleFixture {
         browser.hold("DELETE");
         browser.press(DELETE);
         browser.sees("#detail", "Sending 1 cancel…");
+        browser.seesWhole("#detail-waiting");
         browser.release();
         browser.sees("#blotter-count", "2 open");
 

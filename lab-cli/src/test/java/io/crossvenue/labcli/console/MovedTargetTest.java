@@ -99,7 +99,7 @@ class MovedTargetTest extends ConsoleFixture {
         browser.seesNo("#unknown button");
         browser.mouse(true);
         browser.mouse(false);
-        browser.sees("#opened-name", pointedAt.split("-")[0]);
+        browser.sees("#opened-name", pointedAt.substring(0, pointedAt.indexOf('-')));
     }
 
     @Test
