@@ -1,6 +1,7 @@
 package io.crossvenue.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.config.LimitsEntry;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -74,7 +75,7 @@ public final class Printer {
         List<String> cells = new ArrayList<>();
         rows.forEach(row -> cells.add(cell(row, field.substring(field.indexOf('=') + 1))));
         List<String> given =
-                cells.stream().filter(cell -> !cell.equals(NOTHING)).toList();
+                cells.stream().filter(cell -> !cell.equals(NOTHING) && !cell.equals(LimitsEntry.NONE)).toList();
         boolean numbers = !given.isEmpty() && given.stream().allMatch(NUMBER.asMatchPredicate());
         if (numbers) {
             int decimals = given.stream().mapToInt(Printer::decimals).max().orElseThrow();

@@ -55,11 +55,15 @@ public final class DeskCsv {
         List<String> columns = Stream.concat(
                         Stream.of("name", "title", "event", "closesAt", "opposite"), venues.stream())
                 .toList();
-        KnownNames known = new KnownNames(() -> desk.contracts().stream().map(Contract::name));
+        KnownNames names = new KnownNames("name", () -> desk.contracts().stream().map(Contract::name));
+        KnownNames events = new KnownNames("event", () -> desk.contracts().stream().map(Contract::event).distinct());
         return new Sheet(csv, columns).map(row -> {
             Contract old = desk.contract(name(row));
             if (old == null) {
-                known.requireNew(row);
+                names.check(row);
+            }
+            if (!venues.contains("event")) {
+                events.check(row);
             }
             return contract(row, venues, old);
         });
@@ -72,10 +76,10 @@ public final class DeskCsv {
 
     /** The columns are name, role, key or keyHash, and one for each limit. A trader has keys only if they change. */
     public static List<Trader> traders(byte[] csv, Desk desk) {
-        KnownNames known = new KnownNames(() -> desk.traders().stream().map(Trader::name));
+        KnownNames known = new KnownNames("name", () -> desk.traders().stream().map(Trader::name));
         return new Sheet(csv, TRADER_COLUMNS).map(row -> {
             if (desk.trader(name(row)) == null) {
-                known.requireNew(row);
+                known.check(row);
             }
             return trader(row, desk);
         });
@@ -224,24 +228,28 @@ public final class DeskCsv {
         }
     }
 
-    /** Keeps a row for 007 that has become 7 from adding a second trader or contract, and leaving the first as it was. */
+    /** Keeps a row for 007 that has become 7 from adding a second trader, contract or event, and leaving the first as it was. */
     private static final class KnownNames {
+        private final String column;
         private final Supplier<Stream<String>> names;
-        private @Nullable Map<BigDecimal, String> byNumber;
+        private @Nullable Map<Object, Set<String>> byValue;
 
-        KnownNames(Supplier<Stream<String>> names) {
+        KnownNames(String column, Supplier<Stream<String>> names) {
+            this.column = column;
             this.names = names;
         }
 
-        void requireNew(Sheet.Row row) {
-            BigDecimal number = SheetDamage.number(name(row));
-            if (number != null) {
-                if (byNumber == null) {
-                    byNumber = names.get()
-                            .filter(name -> SheetDamage.number(name) != null)
-                            .collect(Collectors.toMap(SheetDamage::number, name -> name, (first, second) -> first));
-                }
-                requireUndamaged(row, "name", byNumber.get(number));
+        void check(Sheet.Row row) {
+            String cell = text(row, column);
+            if (!SheetDamage.couldBe(cell)) {
+                return;
+            }
+            if (byValue == null) {
+                byValue = names.get().collect(Collectors.groupingBy(SheetDamage::value, Collectors.toSet()));
+            }
+            Set<String> alike = byValue.getOrDefault(SheetDamage.value(cell), Set.of());
+            if (!alike.contains(cell)) {
+                alike.forEach(original -> requireUndamaged(row, column, original));
             }
         }
     }

@@ -35,8 +35,18 @@ final class SheetDamage {
         return !cell.equals(original) && (sameNumber(original, cell) || sameDate(original, cell));
     }
 
-    /** The same for all spellings of one number, and null for any other text. */
-    static @Nullable BigDecimal number(String text) {
+    /** Whether the cell is a number or a date, as a spreadsheet saves them. */
+    static boolean couldBe(String cell) {
+        return number(cell) != null || SAVED_DATE.matcher(cell).matches();
+    }
+
+    /** A key that is the same for all spellings of one number, and for all of one date. */
+    static Object value(String text) {
+        BigDecimal number = number(text);
+        return number == null ? dateParts(text) : number;
+    }
+
+    private static @Nullable BigDecimal number(String text) {
         BigDecimal number = Numbers.valueOf(text);
         return number == null ? null : number.stripTrailingZeros();
     }

@@ -16,7 +16,8 @@ public final class Times {
     public static long micros(String field, String time, String quoted) {
         OffsetDateTime parsed;
         try {
-            parsed = OffsetDateTime.parse(time);
+            // Databases and scripts write a space for the T, and an offset without its colon.
+            parsed = OffsetDateTime.parse(time.replaceFirst("(?<=^.{10}) ", "T").replaceFirst("(?<=[+-]\\d\\d)(?=\\d\\d$)", ":"));
         } catch (DateTimeException e) {
             throw new Refusal(
                     Refusal.Kind.INVALID,

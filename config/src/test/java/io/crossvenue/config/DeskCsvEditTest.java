@@ -186,6 +186,37 @@ class DeskCsvEditTest {
         assertThat(DeskCsv.traders("name\n8\n007".getBytes(UTF_8), known)).hasSize(2);
     }
 
+    @Test
+    void aNameOrAnEventThatBecameADateIsRefused() {
+        Desk known = with(new DeskChange.PutContracts(List.of(new Contract("JUN-26", "", List.of()).inEvent("DEC1"))));
+
+        assertThatThrownBy(() -> DeskCsv.contracts("name,title\n26-Jun,Hail".getBytes(UTF_8), VENUES, known))
+                .hasMessageContaining("name '26-Jun' is what a spreadsheet makes of 'JUN-26'");
+        for (String name : List.of("JUN-26", "HAIL")) {
+            byte[] sheet = ("name,event\n" + name + ",1-Dec").getBytes(UTF_8);
+            assertThatThrownBy(() -> DeskCsv.contracts(sheet, VENUES, known))
+                    .hasMessageContaining("event '1-Dec' is what a spreadsheet makes of 'DEC1'");
+        }
+        assertThat(DeskCsv.contracts("name;event\n27-Jun;2-Dec\n=\"26-Jun\";DEC1".getBytes(UTF_8), VENUES, known))
+                .extracting(Contract::name)
+                .containsExactly("27-Jun", "26-Jun");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2031-05-31 22:00:00Z", "2031-05-31 22:00:00+00", "2031-06-01T00:00:00+0200", "2031-05-31 16:30-05:30"})
+    void aClosingTimeIsReadAsDatabasesWriteIt(String cell) {
+        assertThat(DeskCsv.contracts(("name,closesAt\nHAIL," + cell).getBytes(UTF_8), VENUES))
+                .extracting(Contract::closesAtMicros)
+                .containsExactly(1_938_031_200_000_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"2031-05-31 22:00:00", "2031-05-31", "5/31/2031 22:00", "2031-02-30 22:00:00Z"})
+    void aClosingTimeThatCouldBeMisreadIsRefused(String cell) {
+        assertThatThrownBy(() -> DeskCsv.contracts(("name,closesAt\nHAIL," + cell).getBytes(UTF_8), VENUES))
+                .hasMessageContaining("line 2: closesAt must be");
+    }
+
     private String symbolAfter(String symbol, String cell) {
         Desk listed = with(new DeskChange.PutContracts(List.of(rain("", new Listing("alder", symbol, Outcome.YES)))));
         return DeskCsv.contracts(("name;alder\nRAIN;" + cell).getBytes(UTF_8), VENUES, listed)

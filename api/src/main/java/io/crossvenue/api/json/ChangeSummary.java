@@ -1,6 +1,5 @@
 package io.crossvenue.api.json;
 
-import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
@@ -51,7 +50,7 @@ public final class ChangeSummary {
             return counted("revoked keys", put.keyHashes().size());
         } else if (change instanceof DeskChange.SetLimits set) {
             return "set the limits of " + (set.trader().isEmpty() ? "the desk" : set.trader()) + " to "
-                    + plain(set.limits(), DeskJson::limits).replaceAll(" 0(\\.00)?(?=[,}])", " " + LimitsEntry.NONE);
+                    + plain(set.limits(), DeskJson::limits);
         } else if (change instanceof DeskChange.SetFee set) {
             return fee(set.venue(), FeeParts.all(set.fee()), set.fromMicros());
         } else if (change instanceof DeskChange.AnnounceFee set) {

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ObjLongConsumer;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
 public final class DeskJson {
@@ -105,13 +106,27 @@ public final class DeskJson {
                 rates.has("flat") ? rates.micros("flat") : 0);
     }
 
+    /** As {@link #changedLimits} takes them, so that an operator can send back what they have read. */
     public static void limits(JsonOut out, Limits limits) {
-        out.number("orderSize", limits.orderContracts())
-                .money("orderValue", limits.orderValueMicros())
-                .price("distance", limits.distance())
-                .number("position", limits.positionContracts())
-                .number("messagesPerSec", limits.messagesPerSec())
-                .number("children", limits.children());
+        limits(out, limits, true);
+    }
+
+    /** @param spellNone false to show none as 0, for traders' programs, which compare their orders with each figure */
+    private static void limits(JsonOut out, Limits limits, boolean spellNone) {
+        limit(out, "orderSize", limits.orderContracts(), out::number, spellNone);
+        limit(out, "orderValue", limits.orderValueMicros(), out::money, spellNone);
+        limit(out, "distance", limits.distance(), (name, price) -> out.price(name, (int) price), spellNone);
+        limit(out, "position", limits.positionContracts(), out::number, spellNone);
+        limit(out, "messagesPerSec", limits.messagesPerSec(), out::number, spellNone);
+        limit(out, "children", limits.children(), out::number, spellNone);
+    }
+
+    private static void limit(JsonOut out, String name, long value, ObjLongConsumer<String> write, boolean spellNone) {
+        if (value == 0 && spellNone) {
+            out.text(name, LimitsEntry.NONE);
+        } else {
+            write.accept(name, value);
+        }
     }
 
     public static void kills(JsonOut out, List<Kill> kills) {
@@ -209,7 +224,7 @@ public final class DeskJson {
         return (out, me) -> {
             out.text("name", me.name())
                     .word("role", Role.of(me))
-                    .object("limits", desk.limitsOf(me.name()), DeskJson::limits);
+                    .object("limits", desk.limitsOf(me.name()), (fields, inForce) -> limits(fields, inForce, false));
             kills(
                     out,
                     desk.kills().stream()

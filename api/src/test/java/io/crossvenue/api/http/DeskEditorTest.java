@@ -365,8 +365,23 @@ class DeskEditorTest {
                 assertThat(server.front.desk).isSameAs(limited);
                 assertThat(TestServer.json(server.call("PATCH", path, OPERATOR, body.formatted("\"none\""))))
                         .isEqualTo(none);
-                assertThat(none.findValue(limit).asDouble()).isZero();
+                assertThat(none.findValue(limit).asText()).isEqualTo("none");
             }
         }
+    }
+
+    @Test
+    void limitsThatAnOperatorHasReadCanBePutBack() throws Exception {
+        server.call("PATCH", "/v1/admin/limits", OPERATOR, "{\"orderSize\":500,\"distance\":\"0.05\"}");
+        Limits before = server.front.desk.limits();
+        String read = server.get("/v1/admin/limits", OPERATOR).body();
+        server.call("PATCH", "/v1/admin/limits", OPERATOR, "{\"orderSize\":1,\"orderValue\":\"1\",\"position\":1}");
+
+        assertThat(server.call("PATCH", "/v1/admin/limits", OPERATOR, read).statusCode())
+                .isEqualTo(200);
+
+        assertThat(server.front.desk.limits()).isEqualTo(before);
+        assertThat(TestServer.json(server.get("/v1/me", ScriptedFront.ALICE)).at("/limits/position"))
+                .hasToString("0");
     }
 }

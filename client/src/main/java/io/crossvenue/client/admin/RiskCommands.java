@@ -93,7 +93,7 @@ final class RiskCommands {
             if (trader == null) {
                 show(
                         changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
-                        (out, limits) -> out.table(List.of(limits), String.join("? ", DeskJson.LIMIT_FIELDS) + "?"));
+                        (out, limits) -> out.table(List.of(limits), String.join(" ", DeskJson.LIMIT_FIELDS)));
             } else {
                 Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
                 show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
     private static final String COLUMNS =
-            "name role keyIds limits/" + String.join("? limits/", DeskJson.LIMIT_FIELDS) + "?";
+            "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS);
 
     private TraderCommands() {}
 
