@@ -21,7 +21,19 @@ Orders are stored as they finish, and the last to finish may hold the first fill
 - Sorted runs in a temporary file, merged as they are sent, take about 1 MB of memory at any size. The merge also drops an order that was met twice.
 
 On three routers, fourteen exports taken in turn from each during 9,000 fills had every row once. One export of all 9,000, which is 1.7 MB and so uses the file, took 0.42 s.
-Larger exports were not measured.
+
+A later run had three shards, and leaders that were killed or paused every 10 to 20 s. Three readers took 10 to 369 exports each from any router. Together they had each of 356,822 rows once,
+with 3,484 busts and 6,628 new prices among them, and the sums agreed with the venues' records for every execution.
+
+### After a restore
+
+The first guess was that a cursor from the lost part would be ahead of the restored cluster, which was refused. It never is, since each term starts its versions from the clock.
+So the cursor was taken, the restored shard booked a resting child's fill again under a new version, and the export had that fill twice.
+
+| Option | Outcome |
+|---|---|
+| Refuse every cursor from before a declared loss | Not built. It stores nothing new, but a lost fill alone declares no loss. |
+| Keep the ranges of versions that each term skipped | Built. A history never has a version in one of its own gaps, so the test is exact. It costs two numbers for each of the last 1,000 terms. |
 
 ## The span
 
@@ -30,4 +42,4 @@ An idle venue speaks once a second, so the export asks again for about two secon
 
 An end over a minute ahead is taken to mean "so far". Refusing it would break programs that ask for today's fills by giving tomorrow's midnight, and they are not misled.
 
-**Tests.** `SuccessiveExportsTest`, `ExportReadsTest`, `FillExportTest`, `BookingSorterTest`.
+**Tests.** `SuccessiveExportsTest`, `ExportReadsTest`, `RestoredBackupTest`, `FillExportTest`, `BookingSorterTest`.

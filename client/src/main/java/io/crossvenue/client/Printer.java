@@ -74,8 +74,9 @@ public final class Printer {
     private static List<String> column(Iterable<JsonNode> rows, String field) {
         List<String> cells = new ArrayList<>();
         rows.forEach(row -> cells.add(cell(row, field.substring(field.indexOf('=') + 1))));
-        List<String> given =
-                cells.stream().filter(cell -> !cell.equals(NOTHING) && !cell.equals(LimitsEntry.NONE)).toList();
+        List<String> given = cells.stream()
+                .filter(cell -> !cell.equals(NOTHING) && !cell.equals(LimitsEntry.NONE))
+                .toList();
         boolean numbers = !given.isEmpty() && given.stream().allMatch(NUMBER.asMatchPredicate());
         if (numbers) {
             int decimals = given.stream().mapToInt(Printer::decimals).max().orElseThrow();

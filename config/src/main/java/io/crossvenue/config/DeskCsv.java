@@ -55,8 +55,10 @@ public final class DeskCsv {
         List<String> columns = Stream.concat(
                         Stream.of("name", "title", "event", "closesAt", "opposite"), venues.stream())
                 .toList();
-        KnownNames names = new KnownNames("name", () -> desk.contracts().stream().map(Contract::name));
-        KnownNames events = new KnownNames("event", () -> desk.contracts().stream().map(Contract::event).distinct());
+        KnownNames names =
+                new KnownNames("name", () -> desk.contracts().stream().map(Contract::name));
+        KnownNames events = new KnownNames(
+                "event", () -> desk.contracts().stream().map(Contract::event).distinct());
         return new Sheet(csv, columns).map(row -> {
             Contract old = desk.contract(name(row));
             if (old == null) {

@@ -17,7 +17,8 @@ public final class Times {
         OffsetDateTime parsed;
         try {
             // Databases and scripts write a space for the T, and an offset without its colon.
-            parsed = OffsetDateTime.parse(time.replaceFirst("(?<=^.{10}) ", "T").replaceFirst("(?<=[+-]\\d\\d)(?=\\d\\d$)", ":"));
+            parsed = OffsetDateTime.parse(
+                    time.replaceFirst("(?<=^.{10}) ", "T").replaceFirst("(?<=[+-]\\d\\d)(?=\\d\\d$)", ":"));
         } catch (DateTimeException e) {
             throw new Refusal(
                     Refusal.Kind.INVALID,

@@ -18,8 +18,7 @@ import picocli.CommandLine.Parameters;
 /** Traders and their keys. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
-    private static final String COLUMNS =
-            "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS);
+    private static final String COLUMNS = "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS);
 
     private TraderCommands() {}
 

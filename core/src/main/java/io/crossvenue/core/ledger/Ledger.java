@@ -61,6 +61,7 @@ public final class Ledger {
     private List<Note> alerts;
     private long lastNumber;
     private long version;
+    private List<VersionGap> versionGaps;
     private long evictedThrough;
     private long clockMicros;
     private LedgerRules rules;
@@ -111,6 +112,7 @@ public final class Ledger {
                         List.of(),
                         null,
                         List.of(),
+                        List.of(),
                         List.of()),
                 listener);
     }
@@ -145,6 +147,7 @@ public final class Ledger {
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
         version = state.version();
+        versionGaps = state.versionGaps();
         evictedThrough = state.evictedThrough();
         clockMicros = state.clockMicros();
         rules = state.rules();
@@ -185,7 +188,8 @@ public final class Ledger {
                 List.of(),
                 cancels.state(),
                 epochs.all(),
-                listingChecks.all());
+                listingChecks.all(),
+                versionGaps);
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -385,8 +389,16 @@ public final class Ledger {
         listener.rulesChanged();
     }
 
+    /** Whether the version lies in a {@link VersionGap}. */
+    public boolean skipped(long other) {
+        return versionGaps.stream().anyMatch(gap -> gap.holds(other));
+    }
+
     boolean skipTo(long count) {
         boolean moves = count > lastNumber;
+        if (count > version && rules.atLeast(LedgerRules.FROM_0_5)) {
+            versionGaps = new VersionGap(version, count).following(versionGaps);
+        }
         lastNumber = Math.max(lastNumber, count);
         version = Math.max(version, count);
         return moves;

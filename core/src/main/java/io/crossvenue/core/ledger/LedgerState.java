@@ -45,8 +45,10 @@ public record LedgerState(
         List<TombstoneReplay.RefusedName> refusedNames,
         StandingCancels.@Nullable State cancels,
         List<SessionEpoch> epochs,
-        List<ListingCheck> listingChecks) {
+        List<ListingCheck> listingChecks,
+        List<VersionGap> versionGaps) {
     public LedgerState {
+        versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
         listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
         epochs = Objects.requireNonNullElse(epochs, List.of());
         refusedNames = Objects.requireNonNullElse(refusedNames, List.of());
@@ -80,6 +82,7 @@ public record LedgerState(
                 refusedNames,
                 cancels,
                 epochs,
-                listingChecks);
+                listingChecks,
+                versionGaps);
     }
 }

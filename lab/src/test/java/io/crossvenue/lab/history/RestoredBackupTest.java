@@ -1,6 +1,7 @@
 package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
@@ -16,6 +17,8 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.SettingsChange;
@@ -57,6 +60,27 @@ class RestoredBackupTest {
                 .anyMatch(text -> text.startsWith("history was lost") && text.contains(forgotten))
                 .anyMatch(text -> text.contains(forgotten + " (buy C0, live, 0 filled)"));
         assertStoppedUntilTheDeskIsSwitchedOn();
+    }
+
+    @Test
+    void anExportsCursorFromTheLostPartIsRefusedSinceItsFillIsBookedAgain() {
+        routers.rest("o");
+        Cursor kept = routers.ask(Front::booked);
+        backUp();
+        routers.offerAt("0.01");
+        routers.runFor(500);
+        Cursor lost = routers.ask(Front::booked);
+        assertThat(lost.covers(0, routers.order("o").fills().get(0).version())).isTrue();
+
+        restore();
+        routers.runFor(15_000);
+
+        assertThat(lost.covers(0, routers.order("o").fills().get(0).version())).isFalse();
+        assertThatThrownBy(() -> routers.ask(front -> front.finishedOrders("", lost, 10, true)))
+                .hasMessageContaining("before a restore");
+        assertThat(routers.ask(front -> front.finishedOrders("", kept, 10, true))
+                        .orders())
+                .containsExactly(routers.order("o"));
     }
 
     @Test

@@ -38,6 +38,10 @@ public final class CommittedLedger {
         return ledger.get().history();
     }
 
+    boolean skipped(long version) {
+        return ledger.get().skipped(version);
+    }
+
     long evictedThrough() {
         return ledger.get().evictedThrough();
     }

@@ -84,7 +84,12 @@ final class OrderLists {
     void finished(Caller caller, Call.Finished call) {
         long after = call.afterVersion();
         archive.read(caller, orders -> new Kept(stored(orders, call), orders.wholeAfter()), kept -> {
-            if (call.whole() && after < kept.wholeAfter) {
+            if (call.whole() && committed.skipped(after)) {
+                throw new Refusal(
+                        RefusalCode.CURSOR_TOO_OLD,
+                        "this cursor is from before a restore, or another cluster's, so rows that you have could come again;"
+                                + " start again with an empty one, and reconcile");
+            } else if (call.whole() && after < kept.wholeAfter) {
                 throw new Refusal(
                         RefusalCode.CURSOR_TOO_OLD,
                         "orders that ended after this cursor are no longer kept, so rows would be missing;"
