@@ -54,11 +54,12 @@ excuses bad prices for three seconds.
 **A wrong guess.** I expected phantom offers to fail at once on the router that chased them. They did not: the audit blames a price only on a venue that the order never tried,
 and only if it stood still for the order's whole life, which is rare in a moving market. The scripted test is what holds that fix.
 
-**Two checks are looser.**
+**Where the checks are looser.**
 
 - Seed 171 lost two children on a `deadline` venue whose status lags by 300 ms, in orders with 400 ms to work. The price check took their size as free once the lag had passed.
   But "not found" is final there only after the last time of entry, 75 ms in that run, and the answer must travel too. It now allows a round trip for each. Reading the last time
   of entry from the record would be exact, but the router chooses that time, and no router's word may count.
+- A reject as `unavailable` proves nothing, yet the price check took it as word of the end. In one seed the status lagged by 1.5 s, and the order had 400 ms. Such a child now counts as out until a query could answer.
 - The four seeds above stopped the desk for a cancel by hand, each after a router had been out of touch. [The manual](../docs/lost-history.md#a-cancel-made-at-the-venue) says that it may.
   So the first stop is no bug if a child that was cancelled by hand had entered before all routers had been in touch for a second.
 

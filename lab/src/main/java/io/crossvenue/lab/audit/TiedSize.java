@@ -60,6 +60,9 @@ final class TiedSize {
             // trip.
             long roundTrips = venue.hasDeadlines() ? 2 : 1;
             return child.order.t + venue.statusLagAt(child.order.t) + roundTrips * venue.roundTripMicros();
+        } else if (done.reason.equals("unavailable")) {
+            // That reject leaves the outcome open, so only a query can tell.
+            return done.t + venue.statusLagAt(done.t) + venue.roundTripMicros();
         }
         long withheld = parent.requests(Line.Kind.WITHHELD, child.order.id).size();
         long ifAskedPromptly = done.t + (1 + 2 * withheld) * venue.answerMicros();

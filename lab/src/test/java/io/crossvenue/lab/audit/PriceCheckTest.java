@@ -55,6 +55,8 @@ class PriceCheckTest {
                         alderBecomes(6_600, 1_500, losesChild("0.50", 100, 0))),
                 named("a far venue could have ruled its lost child out in time", losesChildFarAway("deadline", 499)),
                 named("a far ordered venue needed one round trip for that", losesChildFarAway("ordered", 998)),
+                named("a query could have settled its vague reject in time", rejected("unavailable", 900)),
+                named("its child's reject needed no query", rejected("refused", 1_500)),
                 named("its lost child was for a worse price", losesChild("0.52", 100, 1_500)),
                 named("its lost child was for only part of it", losesChild("0.50", 99, 1_500)),
                 named(
@@ -110,6 +112,7 @@ class PriceCheckTest {
                 named(
                         "its time was up before a far venue could rule a lost child out",
                         losesChildFarAway("deadline", 500)),
+                named("its time was up before a vague reject could be settled", rejected("unavailable", 1_500)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -234,6 +237,14 @@ class PriceCheckTest {
                 .venue(sentMs, "birch", "order", "N-1", keys)
                 .done(7_000, "birch", "N-1", "cancelled")
                 .report(7_001, "N", "cancelled", 0);
+    }
+
+    private static RunRecords rejected(String reason, long statusLagMs) {
+        String keys = "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':100";
+        return offer(alder("deadline", statusLagMs), "0.50", 4_000, 7_000)
+                .venue(5_002, "alder", "order", "L-1", keys)
+                .venue(5_003, "alder", "done", "L-1", "'status':'rejected','reason':'" + reason + "'")
+                .report(6_510, "L", "cancelled", 0);
     }
 
     private static RunRecords losesChildFarAway(String finality, long roundTripMs) {
