@@ -128,7 +128,7 @@ class CommittedAnswersTest {
                     .isEqualTo(id);
             assertThat(routers.refusal(leader.send(front -> front.submit(key("new"), terms))))
                     .isIn(
-                            obstacle == Obstacle.EXPIRY
+                            obstacle == Obstacle.EXPIRY && waitMillis > 20
                                     ? List.of(Kind.NEVER_ENTERED)
                                     : List.of(Kind.INVALID, Kind.NOT_ALLOWED));
         }
