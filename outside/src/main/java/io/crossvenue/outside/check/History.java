@@ -1,5 +1,6 @@
 package io.crossvenue.outside.check;
 
+import java.util.stream.Stream;
 import io.crossvenue.outside.record.Action;
 import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Event.Amendment;
@@ -91,9 +92,9 @@ public final class History {
         return seen.order().routing(seen.heard() + clockSlack);
     }
 
-    /** The traders that an operator did this to. */
-    Set<String> subjectsOf(Action action) {
-        return calls(action).stream().map(Call::subject).collect(Collectors.toSet());
+    /** The traders that any of these was done to. */
+    Set<String> subjectsOf(Action... actions) {
+        return Stream.of(actions).flatMap(action -> calls(action).stream()).map(Call::subject).collect(Collectors.toSet());
     }
 
     private void add(Event event) {

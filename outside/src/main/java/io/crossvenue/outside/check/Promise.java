@@ -58,6 +58,10 @@ public enum Promise {
     VENUE_EXPIRY,
     /** After a cancel is answered, the order never works again and gets no new child. */
     CANCEL_HOLDS,
+    /** A cancel of all stops the earlier orders, keeps out one that was held up, and spares later ones even when it is repeated. */
+    CANCEL_ALL,
+    /** A lease holds while its bot keeps trying. Once it is due, its orders stop within a second and the time that a failover may take. */
+    LEASE,
     /** A saved amendment is not lost, and once it is in force every fill obeys it. */
     AMENDMENT_HOLDS,
     /** Once a smaller size is in force, the venues hold no more than that. */
@@ -132,6 +136,8 @@ public enum Promise {
             case EXPIRY_HOLDS -> TimeChecks::expiryHolds;
             case VENUE_EXPIRY -> TimeChecks::venueExpiry;
             case CANCEL_HOLDS -> LifecycleChecks::cancelHolds;
+            case CANCEL_ALL -> BotChecks::cancelAll;
+            case LEASE -> BotChecks::lease;
             case AMENDMENT_HOLDS -> AmendmentChecks::holds;
             case SIZE_IN_FORCE -> AmendmentChecks::sizeInForce;
             case READS_GO_FORWARD -> ReadChecks::readsGoForward;

@@ -93,8 +93,8 @@ final class ReadChecks {
     }
 
     static void streamComplete(History history, Tally tally) {
-        // A drill's trader has a stream only for the key that it loses.
-        Set<String> drilled = history.subjectsOf(Action.KILL);
+        // A drill's trader has no stream, or one only for the key that it loses.
+        Set<String> drilled = history.subjectsOf(Action.KILL, Action.CANCEL_ALL, Action.RENEW);
         for (OrderHistory order : history.entered()) {
             OrderView closing = order.closing;
             if (closing != null && !drilled.contains(order.intent.trader())) {

@@ -1,5 +1,6 @@
 package io.crossvenue.outside.client;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.Recorder;
 import java.io.IOException;
@@ -23,6 +24,7 @@ public final class Client {
     private final String prefix = "X" + Long.toString(System.currentTimeMillis(), 36);
     private final List<Trader> traders = new ArrayList<>();
     private final List<Caller> everyone = new CopyOnWriteArrayList<>();
+    private final AtomicInteger traderCount = new AtomicInteger();
     private final Tasks streams = new Tasks();
 
     private Client(ClientOptions options, Operator operator) {
@@ -77,6 +79,8 @@ public final class Client {
         if (!options.basicTerms) {
             tasks.start(() ->
                     repeat(end, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(end)));
+            tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).cancelAll()));
+            tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).dieUnderALease()));
         }
         repeat(end, 1000 / options.perSec, () -> {
             int index = Chance.between(0, traders.size() - 1);
@@ -108,7 +112,7 @@ public final class Client {
     }
 
     private Caller addTrader() throws InterruptedException {
-        Caller caller = operator.addTrader(prefix + "-" + everyone.size());
+        Caller caller = operator.addTrader(prefix + "-" + traderCount.getAndIncrement());
         everyone.add(caller);
         return caller;
     }

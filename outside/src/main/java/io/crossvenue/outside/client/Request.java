@@ -13,7 +13,12 @@ record Request(
         String subject,
         String method,
         String path,
-        @Nullable Object body) {
+        @Nullable Object body,
+        @Nullable String decided) {
+    Request(Action action, String subject, String method, String path, @Nullable Object body) {
+        this(action, subject, method, path, body, null);
+    }
+
     static Request submit(Action action, Terms terms) {
         return new Request(action, terms.clientOrderId(), "POST", "/v1/orders", terms);
     }
@@ -30,8 +35,13 @@ record Request(
         return new Request(Action.BROWSE, "", "GET", path, null);
     }
 
+    /** With this time in {@code Crossvenue-Decided}. */
+    Request decidedAt(String time) {
+        return new Request(action, subject, method, path, body, time);
+    }
+
     boolean returnsOrder() {
-        return !subject.isEmpty() && path.startsWith("/v1/orders");
+        return action != Action.CANCEL_ALL && !subject.isEmpty() && path.startsWith("/v1/orders");
     }
 
     static String encode(String queryValue) {

@@ -12,6 +12,10 @@ public enum Action {
     READ_AS_OTHER,
     AMEND,
     CANCEL,
+    /** A cancel of all the trader's orders. Its subject is the trader. */
+    CANCEL_ALL,
+    /** A renewal of the trader's one lease. Its subject is the trader. */
+    RENEW,
     /** An amendment that was saved long ago, sent again under its id. */
     AMEND_AGAIN,
     /** A batch as a whole. Each of its changes is also recorded, as if it had been a call of its own. */

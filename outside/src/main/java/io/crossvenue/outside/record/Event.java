@@ -31,7 +31,7 @@ public sealed interface Event {
     /** An amendment is about to be sent. The order's last one has had a conclusive answer. */
     record Amendment(long t, String clientOrderId, long size, BigDecimal limit) implements Event {}
 
-    /** An HTTP call that ended at {@code t}. Its subject is a client order id, or the trader that an operator acts on. */
+    /** An HTTP call that ended at {@code t}. Its subject is a client order id, or the trader that it acts on. */
     record Call(
             long t,
             long sent,

@@ -55,6 +55,7 @@ public record OrderView(
      */
     public boolean routing(long latest) {
         boolean stopped = "trader".equals(reason)
+                || "lease".equals(reason)
                 || "kill-switch".equals(reason)
                 || "cancel-awaits-halted-venue".equals(reason)
                 || ("expiry".equals(reason) && expireAt != null && Micros.parse(expireAt) <= latest);

@@ -16,11 +16,18 @@ public record Terms(
         @Nullable String expireAt,
         @Nullable String enterBy,
         @Nullable List<String> venues,
-        @Nullable Boolean postOnly) {
+        @Nullable Boolean postOnly,
+        @Nullable String lease) {
+    /** The length of every lease in a run. */
+    public static final int LEASE_MS = 2_000;
 
     public Terms withSize(long other) {
         return new Terms(
-                clientOrderId, contract, side, outcome, other, limit, timeInForce, expireAt, enterBy, venues, postOnly);
+                clientOrderId, contract, side, outcome, other, limit, timeInForce, expireAt, enterBy, venues, postOnly, lease);
+    }
+
+    public Terms under(String name) {
+        return new Terms(clientOrderId, contract, side, outcome, size, limit, timeInForce, expireAt, enterBy, venues, postOnly, name);
     }
 
     public boolean buys() {
