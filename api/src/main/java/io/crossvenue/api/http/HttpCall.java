@@ -96,6 +96,8 @@ final class HttpCall {
     }
 
     Query query(String... known) {
+        // The decoder would drop it with all that follows, and a cancel would then select more.
+        Refusal.require(!request.uri().contains("#"), "a # in a query must be written %23");
         try {
             return new Query(routed().queryParams(), List.of(known));
         } catch (HttpException e) {

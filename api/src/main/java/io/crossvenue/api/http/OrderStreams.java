@@ -32,6 +32,11 @@ final class OrderStreams implements CutOff.Listener {
         Refusal.require(
                 call.request().canUpgradeToWebSocket(),
                 "/v1/stream is a WebSocket, and this request is no upgrade to one");
+        // Vert.x would refuse these by itself, with no code.
+        Refusal.require(
+                "13".equals(call.request().getHeader("Sec-WebSocket-Version"))
+                        && call.request().headers().contains("Sec-WebSocket-Key"),
+                "an upgrade needs Sec-WebSocket-Version: 13 and a Sec-WebSocket-Key");
         // Following starts before the upgrade, so that a bad cursor gets a 400, and so that a client which submits as
         // soon as it is connected cannot be ahead of its own stream.
         OrderWebSocket stream = new OrderWebSocket(apiThread, call, query);
