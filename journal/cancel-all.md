@@ -30,7 +30,10 @@ Three orders survived, presumably because their dates came out in the wrong orde
 A cancel of orders that exist must not be refused for room, but bars and sweeps both take room.
 
 - Past 1,000 bars for a trader, the older half become one bar on all its orders, at the latest of their dates. That can refuse a submit that has been held up for 500 cancels, and never refuses a cancel.
-- Every decision about an order looks through the sweeps, so a trader has at most 32, and further cancels wait at the leader. Merging two sweeps was no option, since it would cancel orders that neither selects.
+- Every decision about an order looks through the sweeps, so a trader has at most 32 with a filter and 32 without, and further cancels wait at the leader. Merging two sweeps was no option, since it would cancel orders that neither selects.
+- At first all of a trader's cancels waited in one line, and each repeat took a new place at its end. With 30,000 orders resting, 3,000 narrow cancels and then a cancel of everything, that last one was saved after 19.8 s.
+  The orders were gone after 61 s, and only 580 of the narrow cancels had an answer, since the others timed out and queued again. Now a repeat joins its first attempt, and cancels with no filter have a line of their own and most of the pace.
+  The same trial then took under 0.1 s and 9.9 s, and every cancel was answered. Each is one run, and a build shared the cores during the first.
 - A new kill switch restarts the search for the orders nearest the market. Bots cancel too often for that, so while a cancel shares the pace with another sweep, every other step goes to the sweeps in turn.
 
 ## Measured
@@ -47,6 +50,10 @@ Three routers with two shards, six venues and the client shared three cores of a
 
 A FIX order was dated afresh at each attempt, so one that was being retried would have passed any bar. It now keeps the date of its message, and a connection's orders and mass cancels are ordered by their places on it.
 So a mass cancel waits for no earlier request, and no later order waits for it. Making later orders wait was the other option, but one shard with no leader would then have stopped the session's trading on all.
+
+At first the dates alone decided which orders in the ledger were spared, in the belief that only a missing leader lets an order pass the cancel before it. But a cancel that waits for its turn is passed too.
+On a healthy cluster, an engine sent a mass cancel and a new order for each of 1,000 contracts, and lost 463 to 738 of the new orders in each of four bursts.
+So the cancel also carries the tokens that its connection has yet to give out, and spares the orders that have them. A resent order keeps no token, and still goes by its date.
 
 A copy on another connection has another source, so the bar also keeps a fingerprint of the SenderCompID, the ClOrdID and the TransactTime. It counts only if one of the two says that it is resent, since an engine that reuses a ClOrdID must still have its orders cancelled.
 

@@ -23,6 +23,9 @@ A gap between confirmations counts as 200 ms at most. The confirmations are aske
 
 A front waits 1.5 s for a shard that has no leader. A bot that waits for each answer would then miss a lease of 1 s on the healthy shards. So a renewal is answered within a quarter of its length, with 504 if a shard has yet to confirm it.
 
+An engine cannot see that its FIX renewals fail, since its router still answers its heartbeats. A router that was cut off sent it away after 11.3 s, by when the others would have lapsed a lease of 10 s.
+So a session with a lease now leaves after a third of the lease. It stays through an election, because a router that reaches most replicas is as good as any other.
+
 ## Keeping the log small
 
 A renewal with the same length logs nothing. One with a new length does, so a trader may make only 200 of those a second. Keeping a new length in memory alone was no option, because the next leader could lapse the lease by the old, shorter one.

@@ -1,6 +1,7 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.CutOff;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.Inbound;
@@ -85,7 +86,7 @@ final class ClientConnection implements SessionApplication {
         trader = known.name();
         keyHash = hash;
         Lease asked = logon.lease();
-        lease = asked == null ? null : new SessionLease(tasks, front, asked);
+        lease = asked == null ? null : new SessionLease(tasks, front, asked, this::leaveCutOffRouter);
         heard(); // An engine that cannot log on yet is alive all the same.
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {
@@ -99,6 +100,11 @@ final class ClientConnection implements SessionApplication {
                                 + ClusterRequests.refusalIn(failure).detail());
                     }
                 }));
+    }
+
+    private void leaveCutOffRouter() {
+        connections.logonFailedForTheCluster();
+        session.end(CutOff.WHY);
     }
 
     @Override

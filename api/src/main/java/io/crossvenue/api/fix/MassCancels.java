@@ -9,6 +9,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import io.crossvenue.platform.Loop;
@@ -16,7 +17,9 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Carries out one API thread's OrderMassCancelRequests. Each is repeated until every shard has it, even if its session ends. */
@@ -38,7 +41,12 @@ final class MassCancels {
     }
 
     /** Runs the task once the request has been answered. */
-    void take(SessionContext session, String senderCompId, ApplicationRequest.CancelAll request, Runnable answered) {
+    void take(
+            SessionContext session,
+            String senderCompId,
+            ApplicationRequest.CancelAll request,
+            TokenRange behind,
+            Runnable answered) {
         String trader = session.trader().name();
         Origin origin = request.origin();
         Consumer<@Nullable Refusal> answer = refusal -> session.calls().tasks().run(() -> {
@@ -70,17 +78,18 @@ final class MassCancels {
                         + '\1'
                         + request.fields().transactMicros()),
                 origin.resent());
-        attempt(orders, name, Timing.NONE.dated(session.dates().next(origin)), answer);
+        Timing timing = Timing.NONE.dated(session.dates().next(origin));
+        attempt(trader, () -> front.cancelAll(orders, name, behind, timing), answer);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void attempt(OrderSelection orders, RequestName name, Timing timing, Consumer<@Nullable Refusal> answer) {
-        front.cancelAll(orders, name, timing).whenComplete((saved, failure) -> {
+    private void attempt(String trader, Supplier<CompletableFuture<?>> cancel, Consumer<@Nullable Refusal> answer) {
+        cancel.get().whenComplete((saved, failure) -> {
             Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
             if (refusal != null && ClusterRequests.passing(refusal)) {
-                loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(orders, name, timing, answer));
+                loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(trader, cancel, answer));
             } else {
-                byTrader.computeIfPresent(orders.trader(), (trader, count) -> count == 1 ? null : count - 1);
+                byTrader.computeIfPresent(trader, (name, count) -> count == 1 ? null : count - 1);
                 answer.accept(refusal);
             }
         });

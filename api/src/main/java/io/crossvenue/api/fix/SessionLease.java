@@ -14,14 +14,18 @@ final class SessionLease {
     private final SessionTasks tasks;
     private final Front front;
     private final Lease lease;
+    private final Runnable leaveRouter;
     private long heardNs;
+    private long renewedNs;
     private boolean resting;
     private boolean owed;
 
-    SessionLease(SessionTasks tasks, Front front, Lease lease) {
+    SessionLease(SessionTasks tasks, Front front, Lease lease, Runnable leaveRouter) {
         this.tasks = tasks;
         this.front = front;
         this.lease = lease;
+        this.leaveRouter = leaveRouter;
+        renewedNs = tasks.loop().nowNs();
     }
 
     /** Call it before the message is handled, so that an order follows the renewal that it needs. */
@@ -44,7 +48,9 @@ final class SessionLease {
             }
         });
         front.renewLease(lease, front.now()).whenComplete((saved, failure) -> {
-            if (failure != null) {
+            if (failure == null) {
+                renewedNs = tasks.loop().nowNs();
+            } else {
                 tasks.run(() -> refused(ClusterRequests.refusalIn(failure)));
             }
         });
@@ -54,8 +60,21 @@ final class SessionLease {
     private void refused(Refusal refusal) {
         if (refusal.code() == RefusalCode.TOO_MANY) {
             tasks.session().end("the lease cannot begin: " + refusal.detail());
-        } else if (tasks.loop().nowNs() - heardNs < TimeUnit.MILLISECONDS.toNanos(lease.ttlMillis()) / 2) {
+        } else if (mayLapseElsewhere()) {
+            leaveRouter.run();
+        } else if (tasks.loop().nowNs() - heardNs < ttlNs() / 2) {
             renewSoon();
         }
+    }
+
+    /** Leaders that this router cannot reach go on counting, and the engine needs the rest of the lease to log on elsewhere. */
+    private boolean mayLapseElsewhere() {
+        return tasks.loop().nowNs() - renewedNs >= ttlNs() / 3
+                && !front.anyLeaderInReach()
+                && !front.shardsOutOfReach().isEmpty();
+    }
+
+    private long ttlNs() {
+        return TimeUnit.MILLISECONDS.toNanos(lease.ttlMillis());
     }
 }

@@ -9,6 +9,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.TokenRange;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -51,6 +52,10 @@ final class SessionRequests {
 
     int unfinishedCancels() {
         return cancels.size();
+    }
+
+    TokenRange ordersToCome() {
+        return new TokenRange(lastToken + 1, sessionContext.finder().own().lastToken());
     }
 
     /** A cancel or a replacement is refused, and nothing but its ClOrdID could be read. */

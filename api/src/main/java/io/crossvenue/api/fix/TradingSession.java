@@ -186,7 +186,7 @@ final class TradingSession implements Front.StreamListener {
     private void cancelAll(ApplicationRequest.CancelAll request) {
         Runnable answered = sessionContext.checkpoints().began(request.origin().sequence());
         unansweredMassCancels++;
-        massCancels.take(sessionContext, senderCompId, request, () -> {
+        massCancels.take(sessionContext, senderCompId, request, requests.ordersToCome(), () -> {
             unansweredMassCancels--;
             answered.run();
         });

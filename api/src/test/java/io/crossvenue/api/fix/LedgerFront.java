@@ -1,9 +1,11 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.config.Keys;
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -15,6 +17,7 @@ import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.ShardHealth;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.FirstSentOrders;
@@ -42,6 +45,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -426,13 +430,22 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
-        throw new AssertionError("only tests of a cluster cancel all");
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
+        return call(() -> {
+            ChangeDate date = timing.date();
+            MassCancel cancel =
+                    new MassCancel(orders, date.latestMicros() + LastWord.TOLERANCE_MICROS, clockMicros(), behind);
+            apply(new CancelCommand.CancelAll(cancel, date, name));
+            while (ledger.kills().pending()) {
+                apply(new DeskCommand.SweepKills(8));
+            }
+            return true;
+        });
     }
 
     @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
-        throw new AssertionError("only tests of a cluster have leases");
+        return call(() -> ledger.apply(new CancelCommand.PutLease(lease), clockMicros()));
     }
 
     @Override

@@ -164,9 +164,8 @@ class BadInputTest {
     @ParameterizedTest
     @ValueSource(strings = {"", "account=#5", "contract=C0&clientOrderId=#5", "account=a#&side=buy"})
     void aCancelWithASlipInItsQueryIsRefused(String query) throws IOException {
-        try (Socket socket =
-                SERVER.raw("DELETE /v1/orders?" + query + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer "
-                        + ALICE + "\r\n\r\n")) {
+        try (Socket socket = SERVER.raw("DELETE /v1/orders?" + query
+                + " HTTP/1.1\r\nHost: a\r\nConnection: close\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                     .startsWith("HTTP/1.1 400");
         }
@@ -175,8 +174,9 @@ class BadInputTest {
     @ParameterizedTest
     @ValueSource(strings = {"Sec-WebSocket-Version: 13", "Sec-WebSocket-Version: 99\r\nSec-WebSocket-Key: a"})
     void aBadHandshakeHasACodeToo(String headers) throws IOException {
-        try (Socket socket = SERVER.raw("GET /v1/stream HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade, close\r\n"
-                + headers + "\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
+        try (Socket socket =
+                SERVER.raw("GET /v1/stream HTTP/1.1\r\nHost: a\r\nUpgrade: websocket\r\nConnection: Upgrade, close\r\n"
+                        + headers + "\r\nAuthorization: Bearer " + ALICE + "\r\n\r\n")) {
             socket.shutdownOutput();
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
                     .startsWith("HTTP/1.1 400")

@@ -34,6 +34,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.order.Timeline;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
@@ -311,7 +312,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
         return CompletableFuture.completedFuture(null);
     }
 

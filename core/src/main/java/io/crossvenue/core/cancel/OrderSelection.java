@@ -20,6 +20,10 @@ public record OrderSelection(
         return new OrderSelection(lease.trader(), "", null, "", lease.name());
     }
 
+    public boolean isAll() {
+        return equals(allOf(trader));
+    }
+
     public boolean covers(OrderKey key, Terms terms) {
         return trader.equals(key.trader())
                 && (contract.isEmpty() || contract.equals(key.contract()))

@@ -1,9 +1,9 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.TokenRange;
 import java.util.Iterator;
 
 /**
@@ -34,8 +34,7 @@ public record FirstSentOrders(long firstToken, long lastToken) {
     }
 
     private boolean mayBeMeant(Order order, OrderKey name) {
-        FixOrigin entry = order.submitted().options().fix();
-        boolean own = entry != null && entry.token() >= firstToken && entry.token() <= lastToken;
+        boolean own = new TokenRange(firstToken, lastToken).has(order);
         return order.key().contract().equals(name.contract())
                 && (!own || order.trimmed().hasSpent(name.clientOrderId()));
     }

@@ -53,10 +53,12 @@ public record KillSweeps(boolean sliced, List<Sweep> sweeps, boolean lossesSlice
         return !sweeps.isEmpty();
     }
 
-    /** How many of this trader's mass cancels are under way. */
-    public long cancelsOf(String trader) {
+    /** How many of this trader's mass cancels are under way: those of all its orders, or the narrower ones. */
+    public long cancelsOf(String trader, boolean ofAll) {
         return sweeps.stream()
-                .filter(sweep -> sweep.cancel != null && sweep.kill.name().equals(trader))
+                .filter(sweep -> sweep.cancel != null
+                        && sweep.kill.name().equals(trader)
+                        && sweep.cancel.orders().isAll() == ofAll)
                 .count();
     }
 

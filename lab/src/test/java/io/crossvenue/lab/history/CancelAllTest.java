@@ -21,10 +21,13 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.front.PartlySaved;
+import io.crossvenue.router.shard.leader.CancelAllHandler;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Cancels that name no {@code orderId}, on real routers. What rests at the venue is the judge. */
@@ -79,6 +82,29 @@ class CancelAllTest {
         }
 
         answers.forEach(routers::result);
+        routers.await(() -> routers.liveAtVenue() == 0);
+    }
+
+    @Test
+    void aFullLineOfNarrowCancelsRefusesNeitherARepeatNorACancelOfAll() {
+        restMany(600);
+        OrderSelection bids = new OrderSelection("ann", "", Side.BUY, "", "");
+        long first = nowMicros() - 100_000;
+        LongFunction<CompletableFuture<?>> cancelBids =
+                n -> routers.send(front -> front.cancelAll(bids, front.now().decidedAt(first + n)));
+        int room = CancelAllHandler.UNDER_WAY_MAX + CancelAllHandler.WAITING_MAX;
+        List<CompletableFuture<?>> answers =
+                LongStream.rangeClosed(0, room).mapToObj(cancelBids).toList();
+        CompletableFuture<?> repeatOfSaved = cancelBids.apply(0);
+        CompletableFuture<?> repeatOfWaiting = cancelBids.apply(room - 1);
+
+        routers.ask(front -> front.cancelAll(ALL, front.now()));
+        routers.result(repeatOfSaved);
+
+        assertThat(routers.refused(answers.get(room)).code()).isEqualTo(RefusalCode.TOO_MANY);
+        assertThat(answers.get(room - 1)).isNotDone();
+        routers.result(repeatOfWaiting);
+        routers.result(answers.get(room - 1));
         routers.await(() -> routers.liveAtVenue() == 0);
     }
 

@@ -1,6 +1,5 @@
 package io.crossvenue.outside.check;
 
-import java.util.stream.Stream;
 import io.crossvenue.outside.record.Action;
 import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Event.Amendment;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The client's record, gathered by order and joined with the venues' records. */
 public final class History {
@@ -94,7 +94,10 @@ public final class History {
 
     /** The traders that any of these was done to. */
     Set<String> subjectsOf(Action... actions) {
-        return Stream.of(actions).flatMap(action -> calls(action).stream()).map(Call::subject).collect(Collectors.toSet());
+        return Stream.of(actions)
+                .flatMap(action -> calls(action).stream())
+                .map(Call::subject)
+                .collect(Collectors.toSet());
     }
 
     private void add(Event event) {

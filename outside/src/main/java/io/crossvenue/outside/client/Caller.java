@@ -81,12 +81,12 @@ record Caller(Routers routers, String trader, String key) {
 
     private HttpRequest build(int router, Request request) {
         Object body = request.body();
-        HttpRequest.Builder builder = HttpRequest.newBuilder(routers.urls().get(router).resolve(request.path()));
+        HttpRequest.Builder builder =
+                HttpRequest.newBuilder(routers.urls().get(router).resolve(request.path()));
         if (request.decided() != null) {
             builder.header("Crossvenue-Decided", request.decided());
         }
-        return builder
-                .timeout(Routers.TIMEOUT)
+        return builder.timeout(Routers.TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .method(
                         request.method(),

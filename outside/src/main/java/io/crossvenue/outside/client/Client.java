@@ -1,6 +1,5 @@
 package io.crossvenue.outside.client;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.crossvenue.outside.record.Micros;
 import io.crossvenue.outside.record.Recorder;
 import java.io.IOException;
@@ -10,6 +9,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import quickfix.ConfigError;
 

@@ -65,7 +65,8 @@ final class OrderDraw {
                 timeInForce.equals("gtd") ? fromNow(Chance.between(3000, 12_000)) : null,
                 extras && Chance.percent(40) ? fromNow(Chance.oneOf(List.of(-2000, 5, 300, 3000, 10_000))) : null,
                 extras && Chance.percent(10) ? List.of(Chance.oneOf(venues)) : null,
-                (extras && rests && Chance.percent(15)) ? true : null, null);
+                (extras && rests && Chance.percent(15)) ? true : null,
+                null);
     }
 
     /** A bid that is too low to trade. */
@@ -81,8 +82,8 @@ final class OrderDraw {
                 null,
                 null,
                 null,
- null,
- null);
+                null,
+                null);
     }
 
     /** A smaller size alone, or another size and a limit up to two cents tighter or looser. */
@@ -112,8 +113,8 @@ final class OrderDraw {
                 null,
                 null,
                 null,
- null,
- null);
+                null,
+                null);
     }
 
     /** The accent is one byte over FIX and two over HTTP, and must be the same letter on both. */

@@ -23,11 +23,34 @@ public record Terms(
 
     public Terms withSize(long other) {
         return new Terms(
-                clientOrderId, contract, side, outcome, other, limit, timeInForce, expireAt, enterBy, venues, postOnly, lease);
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                other,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                lease);
     }
 
     public Terms under(String name) {
-        return new Terms(clientOrderId, contract, side, outcome, size, limit, timeInForce, expireAt, enterBy, venues, postOnly, name);
+        return new Terms(
+                clientOrderId,
+                contract,
+                side,
+                outcome,
+                size,
+                limit,
+                timeInForce,
+                expireAt,
+                enterBy,
+                venues,
+                postOnly,
+                name);
     }
 
     public boolean buys() {

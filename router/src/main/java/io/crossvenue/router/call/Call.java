@@ -15,6 +15,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ public sealed interface Call {
     record CancelOrBar(OrderKey key) implements Call, Write {}
 
     /** For each shard that may have such orders. Answered with {@link Notice.Saved}. */
-    record CancelAll(OrderSelection orders, RequestName name) implements Call, Write {}
+    record CancelAll(OrderSelection orders, RequestName name, TokenRange behind) implements Call, Write {}
 
     /** For every shard. Answered with {@link Notice.Saved}. */
     record RenewLease(Lease lease) implements Call, Write {}

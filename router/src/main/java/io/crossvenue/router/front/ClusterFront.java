@@ -20,6 +20,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -172,9 +173,9 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing) {
+    public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
         List<Integer> asked = orders.contract().isEmpty() ? allShards() : List.of(shardOf(orders.contract()));
-        return saveOn(asked, orders.trader(), new Call.CancelAll(orders, name), timing)
+        return saveOn(asked, orders.trader(), new Call.CancelAll(orders, name, behind), timing)
                 .outcome();
     }
 

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.session.FixSession;
@@ -103,11 +104,13 @@ public interface Front {
     /**
      * Completes once each shard that may have such orders has saved the cancel, and fails with {@link PartlySaved} if only
      * some have. A repeat must have the same timing or name, and then cancels nothing more.
+     *
+     * @param behind the orders that follow it on its FIX connection
      */
-    CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, Timing timing);
+    CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing);
 
     default CompletableFuture<?> cancelAll(OrderSelection orders, Timing timing) {
-        return cancelAll(orders, RequestName.NONE, timing);
+        return cancelAll(orders, RequestName.NONE, TokenRange.NONE, timing);
     }
 
     /**

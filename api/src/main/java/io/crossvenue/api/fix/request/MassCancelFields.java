@@ -26,6 +26,7 @@ public record MassCancelFields(
         @Nullable String unsupported) {
     private static final char ONE_SYMBOL = '1';
     private static final char ALL = '7';
+    private static final int SECURITY_ID = 48;
 
     /** To ignore one of these would cancel orders that the trader meant to keep. */
     private static final Map<Integer, String> NARROWING = new TreeMap<>(Map.of(
@@ -43,10 +44,11 @@ public record MassCancelFields(
             "SecuritySubType"));
 
     static MassCancelFields read(Inbound message) {
-        String symbol = message.optionalText(Tag.SYMBOL);
+        String stated = message.optionalText(Tag.SYMBOL);
+        String symbol = ApplicationRequest.Filter.NO_SYMBOL.equals(stated) ? null : stated;
         return new MassCancelFields(
                 message.oneOf(Tag.MASS_CANCEL_REQUEST_TYPE, "1234567"),
-                ApplicationRequest.Filter.NO_SYMBOL.equals(symbol) ? null : symbol,
+                symbol,
                 message.has(Tag.SIDE) ? message.oneOf(Tag.SIDE, Codes.SIDES) : 0,
                 message.optionalText(Tag.ACCOUNT),
                 message.has(Tag.TRANSACT_TIME) ? message.micros(Tag.TRANSACT_TIME) : 0,
@@ -54,7 +56,10 @@ public record MassCancelFields(
                         .filter(field -> message.has(field.getKey()))
                         .map(field -> field.getValue() + "(" + field.getKey() + ")")
                         .findFirst()
-                        .orElse(null));
+                        .orElse(
+                                symbol == null && message.has(SECURITY_ID)
+                                        ? "SecurityID(48) without a Symbol(55)"
+                                        : null));
     }
 
     /** The orders that it is for, or a {@link Refusal}. */

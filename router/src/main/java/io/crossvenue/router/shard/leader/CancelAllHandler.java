@@ -9,28 +9,46 @@ import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.ledger.CancelCommand;
+import io.crossvenue.core.ledger.KillSweeps;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** A leader's answer to a trader's cancel of many orders. It saves one command, and the ledger's sweep does the rest. */
 public final class CancelAllHandler {
     /** Every decision about an order looks through the sweeps, so a trader's further cancels wait for their turn. */
-    static final int UNDER_WAY_MAX = 32;
+    public static final int UNDER_WAY_MAX = 32;
 
-    /** For each trader. It is more than the connections that one trader may have on a router. */
-    static final int WAITING_MAX = 20_000;
+    /** Sweeps share one pace, so a trader's narrower cancels leave most of it to its cancel of everything. */
+    private static final int BESIDE_CANCEL_OF_ALL_MAX = 1;
+
+    /** Of a waiting cancel's attempts, the latest are answered. The callers of the others have given up. */
+    private static final int ATTEMPTS_KEPT = 4;
+
+    /** For each line. It is more than the connections that one trader may have on a router. */
+    public static final int WAITING_MAX = 20_000;
 
     private static final long LOOK_NS = 2 * Time.MILLIS;
 
     private final RouterContext context;
     private final LeaderTerm term;
-    private final Map<String, Deque<Runnable>> waiting = new LinkedHashMap<>();
+    private final Map<Line, Map<Request, Waiting>> waiting = new LinkedHashMap<>();
+
+    /** A trader's cancels of all its orders wait apart, so that no number of narrower ones delays or refuses them. */
+    private record Line(String trader, boolean ofAll) {}
+
+    /** What the attempts of one cancel have in common. */
+    private record Request(OrderSelection orders, long source, long sequence) {}
+
+    private record Waiting(Call.CancelAll call, ChangeDate date, Deque<Caller> callers) {}
 
     public CancelAllHandler(RouterContext context, LeaderTerm term) {
         this.context = context;
@@ -53,51 +71,72 @@ public final class CancelAllHandler {
         if (!orders.contract().isEmpty()) {
             requireKnown(term.leader.ahead().desk(), orders.contract());
         }
-        if (hasRoom(orders.trader()) && !waiting.containsKey(orders.trader())) {
-            save(caller, call);
-            return;
+        Line line = new Line(orders.trader(), orders.isAll());
+        ChangeDate date = context.lastWord(caller).date();
+        Refusal.require(date.source() != 0, "a cancel-all must say when and where it was asked for");
+        if ((hasRoom(line) && !waiting.containsKey(line))
+                || term.leader.ahead().cancels().cancelAlls().has(new CancelAllBars.Bar(orders, date, call.name()))) {
+            save(call, date, List.of(caller));
+        } else {
+            queue(line, caller, call, date);
         }
+    }
+
+    /** A repeat joins its first attempt. At the back of a long line, its caller would time out again, and add another. */
+    private void queue(Line line, Caller caller, Call.CancelAll call, ChangeDate date) {
         if (waiting.isEmpty()) {
             term.after(LOOK_NS, this::serveWaiting);
         }
-        Deque<Runnable> own = waiting.computeIfAbsent(orders.trader(), trader -> new ArrayDeque<>());
-        if (own.size() >= WAITING_MAX) {
+        Map<Request, Waiting> own = waiting.computeIfAbsent(line, first -> new LinkedHashMap<>());
+        Request request = new Request(call.orders(), date.source(), date.sequence());
+        if (own.size() >= WAITING_MAX && !own.containsKey(request)) {
             throw new Refusal(RefusalCode.TOO_MANY, WAITING_MAX + " of your cancel-alls already wait for their turn");
         }
-        own.add(() -> save(caller, call));
+        Deque<Caller> callers =
+                own.computeIfAbsent(request, first -> new Waiting(call, date, new ArrayDeque<>(1))).callers;
+        if (callers.size() == ATTEMPTS_KEPT) {
+            callers.remove();
+        }
+        callers.add(caller);
     }
 
     private void serveWaiting() {
-        waiting.forEach((trader, own) -> {
-            for (int served = 0; served < UNDER_WAY_MAX && !own.isEmpty() && hasRoom(trader); served++) {
-                own.remove().run();
+        waiting.forEach((line, own) -> {
+            Iterator<Waiting> oldest = own.values().iterator();
+            for (int served = 0; served < UNDER_WAY_MAX && oldest.hasNext() && hasRoom(line); served++) {
+                Waiting next = oldest.next();
+                oldest.remove();
+                save(next.call, next.date, next.callers);
             }
         });
-        waiting.values().removeIf(Deque::isEmpty);
+        waiting.values().removeIf(Map::isEmpty);
         if (!waiting.isEmpty()) {
             term.after(LOOK_NS, this::serveWaiting);
         }
     }
 
-    private boolean hasRoom(String trader) {
-        return term.leader.ahead().kills().cancelsOf(trader) < UNDER_WAY_MAX;
+    private boolean hasRoom(Line line) {
+        KillSweeps sweeps = term.leader.ahead().kills();
+        boolean givesWay = !line.ofAll && sweeps.cancelsOf(line.trader, true) > 0;
+        return sweeps.cancelsOf(line.trader, line.ofAll) < (givesWay ? BESIDE_CANCEL_OF_ALL_MAX : UNDER_WAY_MAX);
     }
 
-    private void save(Caller caller, Call.CancelAll call) {
-        LastWord lastWord = context.lastWord(caller);
-        long nowMicros = lastWord.nowMicros();
-        ChangeDate date = lastWord.date().equals(ChangeDate.NONE) ? ChangeDate.at(nowMicros) : lastWord.date();
+    private void save(Call.CancelAll call, ChangeDate date, Collection<Caller> callers) {
+        long nowMicros = context.lastWord(callers.iterator().next()).nowMicros();
         long ageMicros = nowMicros - date.latestMicros();
         // An error of the clocks must leave no earlier order alive. But a very old cancel may be the repeat of one that
         // has been forgotten, and must then spare even the orders that followed at once.
         long doubtMicros = ageMicros < CancelAllBars.KEPT_MICROS / 2 ? LastWord.TOLERANCE_MICROS : 0;
         term.hurry();
         term.leader.propose(new CancelCommand.CancelAll(
-                new MassCancel(call.orders(), date.latestMicros() + doubtMicros, nowMicros), date, call.name()));
+                new MassCancel(call.orders(), date.latestMicros() + doubtMicros, nowMicros, call.behind()),
+                date,
+                call.name()));
 
         // Whatever the trader sends after the answer is then dated clearly after the cancel, on any router.
         long answerNs = term.nowNs() + (2 * LastWord.RESOLUTION_MICROS - ageMicros) * 1_000;
-        term.whenCommitted(() ->
-                term.after(Math.max(0, answerNs - term.nowNs()), () -> caller.tell(new Notice.Saved(caller.id()))));
+        term.whenCommitted(() -> term.after(
+                Math.max(0, answerNs - term.nowNs()),
+                () -> callers.forEach(caller -> caller.tell(new Notice.Saved(caller.id())))));
     }
 }
