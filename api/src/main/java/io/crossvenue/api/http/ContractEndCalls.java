@@ -63,12 +63,22 @@ final class ContractEndCalls {
     private CompletableFuture<Desk> closeAndRetire(HttpCall call, Desk basis, Contract open, Contract closed) {
         return editor.amend(call, basis, new DeskChange.PutContracts(List.of(closed)))
                 .thenCompose(desk -> front.checkRetirement(open.name())
-                        .thenCompose(idle -> replacing(call, closed, retirementOf(open.name())))
+                        .thenCompose(idle -> retireAsChecked(call, desk, closed))
                         .exceptionallyCompose(failure -> reopen(call, open, closed, Problem.of(failure))));
     }
 
+    /** A closed contract still takes adjustments, and the shard may not have counted one that came after this desk. */
+    private CompletableFuture<Desk> retireAsChecked(HttpCall call, Desk checked, Contract closed) {
+        Desk desk = editor.desk();
+        String name = closed.name();
+        return desk.adjustments().in(name).count()
+                        == checked.adjustments().in(name).count()
+                ? replacing(call, desk, closed, retirementOf(name))
+                : cameSecond();
+    }
+
     private CompletableFuture<Desk> reopen(HttpCall call, Contract open, Contract closed, Problem why) {
-        return replacing(call, closed, new DeskChange.PutContracts(List.of(open)))
+        return replacing(call, editor.desk(), closed, new DeskChange.PutContracts(List.of(open)))
                 .handle((desk, failure) -> {
                     throw failure == null
                             ? why
@@ -79,12 +89,13 @@ final class ContractEndCalls {
                 });
     }
 
-    private CompletableFuture<Desk> replacing(HttpCall call, Contract expected, DeskChange change) {
-        Desk desk = editor.desk();
-        return expected.equals(desk.contract(expected.name()))
-                ? editor.amend(call, desk, change)
-                : CompletableFuture.failedFuture(
-                        new Problem(RefusalCode.UNAVAILABLE, "another change to the contract came first"));
+    private CompletableFuture<Desk> replacing(HttpCall call, Desk desk, Contract expected, DeskChange change) {
+        return expected.equals(desk.contract(expected.name())) ? editor.amend(call, desk, change) : cameSecond();
+    }
+
+    private static CompletableFuture<Desk> cameSecond() {
+        return CompletableFuture.failedFuture(
+                new Problem(RefusalCode.UNAVAILABLE, "another change to the contract came first"));
     }
 
     private static DeskChange retirementOf(String name) {

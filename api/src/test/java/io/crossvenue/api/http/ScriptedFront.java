@@ -163,8 +163,12 @@ final class ScriptedFront implements Front {
         deskListeners.add(task);
     }
 
+    /** Stands for whatever happens while a shard's answer is on its way. */
+    volatile Runnable afterRetirementCheck = () -> {};
+
     @Override
     public CompletableFuture<?> checkRetirement(String contract) {
+        afterRetirementCheck.run();
         return checkListings(List.of());
     }
 

@@ -10,7 +10,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -432,14 +431,10 @@ public final class Desk {
         venues = with(venues, List.of(change.apply(known("venue", this::venue, name))), VenueTerms::name);
     }
 
-    /** A symbol that was listed by mistake may have had a result, which must not close a live market for good. */
     private void dropResultsOfLostSymbols(Contract next) {
-        Contract old = ends.resolution(next.name()).isEmpty() ? null : contract(next.name());
-        if (old != null && ContractState.of(this, old, 0) != ContractState.RESOLVED) {
-            ends = ends.dropping(
-                    next.name(),
-                    word -> word.reported()
-                            && !Objects.equals(old.symbolOn(word.venue()), next.symbolOn(word.venue())));
+        List<Payout> dropped = ContractRules.resultsDroppedBy(this, next);
+        if (!dropped.isEmpty()) {
+            ends = ends.dropping(next.name(), dropped::contains);
         }
     }
 

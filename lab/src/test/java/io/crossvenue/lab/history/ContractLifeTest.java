@@ -26,6 +26,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ContractLifeTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -159,6 +161,43 @@ class ContractLifeTest {
                 .anyMatch(alert -> alert.text().contains(name + " pays 1.00 on birch"));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSymbolThatTradedCannotTakeItsResultAwayAndReopenTheContract(boolean failover) {
+        Routers two = Routers.withBirch(2, 1);
+        two.runFor(3_000);
+        two.play(new VenueEvent.Resolve("C0", BigDecimal.ONE));
+        two.await(() -> !two.ask(Front::confirmDesk).ends().resolution("C0").isEmpty());
+        if (failover) {
+            two.leader().host.kill();
+            two.awaitReady();
+        }
+
+        assertThat(refusal(two, front -> front.checkListings(List.of(onlyOn("birch")))))
+                .contains("alder has given its result");
+        two.ask(front -> front.checkListings(List.of(onlyOn("alder"))));
+    }
+
+    @Test
+    void aSymbolThatCameWithAResultCanBeRemoved() {
+        Routers two = Routers.withBirch(2, 1);
+        two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("alder")))));
+        two.birch.loop().execute(() -> two.birch.play(new VenueEvent.Resolve("C0", BigDecimal.ONE)));
+        two.trade("held", 10);
+        two.runFor(3_000);
+        two.ask(front -> front.change("ops", listAgain()));
+        two.await(() -> !two.ask(Front::confirmDesk).ends().resolution("C0").isEmpty());
+
+        two.ask(front -> front.checkListings(List.of(onlyOn("alder"))));
+        two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("alder")))));
+
+        assertThat(two.trade("again", 5).filled()).isEqualTo(5_00);
+    }
+
+    private static Contract onlyOn(String venue) {
+        return new Contract("C0", "", List.of(new Listing(venue, "C0", Outcome.YES)));
+    }
+
     private static DeskChange listAgain() {
         return new DeskChange.PutContracts(List.of(new Contract("C0", "", List.of())));
     }
@@ -177,6 +216,10 @@ class ContractLifeTest {
     }
 
     private String refusal(Function<Front, CompletableFuture<?>> call) {
+        return refusal(routers, call);
+    }
+
+    private static String refusal(Routers routers, Function<Front, CompletableFuture<?>> call) {
         return routers.ask(front -> call.apply(front).handle((answer, failure) -> String.valueOf(failure)));
     }
 }
