@@ -61,6 +61,7 @@ and only if it stood still for the order's whole life, which is rare in a moving
   of entry from the record would be exact, but the router chooses that time, and no router's word may count.
 - A reject as `unavailable` proves nothing, yet the price check took it as word of the end. In one seed the status lagged by 1.5 s, and the order had 400 ms. Such a child now counts as out until a query could answer.
 - The four seeds above stopped the desk for a cancel by hand, each after a router had been out of touch. [The manual](../docs/lost-history.md#a-cancel-made-at-the-venue) says that it may.
-  So the first stop is no bug if a child that was cancelled by hand had entered before all routers had been in touch for a second.
+  So the first stop is no bug if its alert names a child that was cancelled by hand, and that had entered before all routers had been in touch for a second.
+  My first version did not ask why the desk had stopped, so one harmless cancel by hand could have excused a false stop.
 
 **Not drawn.** Fractional sizes, to which the router does not route yet. Balances, limits on sessions, and resolutions.

@@ -8,6 +8,7 @@ import io.crossvenue.platform.Network;
 import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.FinishedChildren;
+import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.ListingSettings;
 import io.crossvenue.venue.config.OtherOrders;
@@ -164,9 +165,13 @@ public final class Venue {
         return engine.tradesOf(childId);
     }
 
-    /** Whether a child that had entered by this true time has since been cancelled by hand. */
-    public boolean cancelledByHandOneFrom(long micros) {
-        return engine.cancelledByHandFromMicros() <= context.clock().fromTrue(micros);
+    /** The ids of the children that had entered by this true time, and have since been cancelled by hand. */
+    public List<String> cancelledByHand(long enteredByMicros) {
+        return engine.cancelledByHand().stream()
+                .filter(child ->
+                        child.history().enteredMicros() <= context.clock().fromTrue(enteredByMicros))
+                .map(VenueChild::id)
+                .toList();
     }
 
     public VenueStats stats() {

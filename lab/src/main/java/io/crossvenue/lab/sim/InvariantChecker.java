@@ -55,8 +55,7 @@ import org.jspecify.annotations.Nullable;
  *       That request did not do what it promises.
  *   <li>{@code bug-branch}: The ledger refused the planner's child or a logged command, a call failed on a leader, a
  *       replica's state differed, a venue seemed to contradict itself, a peer's message was malformed, or the desk
- *       stopped for lost history although none was lost, nobody vouched, and no child that was cancelled by hand had been
- *       live while a router was out of touch.
+ *       stopped for lost history although none was lost, nobody vouched, and {@code FirstStop} has no excuse.
  *   <li>{@code restore-traded}: After the audit, up to a quarter of a campaign's seeds restore all disks from a copy
  *       made during their faults. A cluster that had forgotten an order did not stop, left a child live or, with one
  *       shard, sent a child. Or a router that then got its earlier disk back showed that order again.
@@ -117,7 +116,7 @@ final class InvariantChecker {
         stopIsRight |= historyLostSoFar == 0;
     }
 
-    /** The desk has just stopped for the first time, and could not have told a cancel by hand from a forgotten one. */
+    /** The desk's first stop was for a cancel by hand that it could not have told from a forgotten one. */
     void stoppedInDoubt() {
         stopIsRight = true;
     }

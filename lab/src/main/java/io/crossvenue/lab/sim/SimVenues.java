@@ -99,9 +99,11 @@ final class SimVenues {
                 .toList();
     }
 
-    /** Whether a child that had reached its venue by this time has since been cancelled by hand. */
-    boolean cancelledByHandOneFrom(long micros) {
-        return venues.values().stream().anyMatch(running -> running.venue.cancelledByHandOneFrom(micros));
+    /** The ids of the children that had reached their venues by this time, and have since been cancelled by hand. */
+    List<String> cancelledByHand(long enteredByMicros) {
+        return venues.values().stream()
+                .flatMap(running -> running.venue.cancelledByHand(enteredByMicros).stream())
+                .toList();
     }
 
     void play(String name, VenueEvent event) {

@@ -9,7 +9,6 @@ import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.World;
@@ -51,7 +50,6 @@ public final class Simulation {
     private final Restore restore;
     private final Loop desk;
     private final FaultRecord faults;
-    private boolean stopped;
 
     private Simulation(Setup setup) {
         this.setup = setup;
@@ -169,24 +167,14 @@ public final class Simulation {
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
         }
         CompletableFuture<Void> finished = floor.trade(startMicros);
+        FirstStop firstStop = new FirstStop(world, desk, cluster, faults, checker);
         BooleanSupplier over = () -> {
             faults.look();
-            judgeFirstStop();
+            firstStop.look();
             return finished.isDone() || checker.sawHalt();
         };
         for (int second = 1; !world.runUntil(over, SLICE); second++) {
             progress.accept(second + " s: " + floor.tally().progress());
-        }
-    }
-
-    /** A cancel by hand may stop the desk only if the routers have not all been in touch since its child was sent. */
-    private void judgeFirstStop() {
-        if (!stopped && world.countOf(RouterEvent.HISTORY_LOST) > 0) {
-            stopped = true;
-            if (cluster.venues.cancelledByHandOneFrom(faults.routersInTouchFromMicros())) {
-                checker.stoppedInDoubt();
-                faults.deskStopped();
-            }
         }
     }
 

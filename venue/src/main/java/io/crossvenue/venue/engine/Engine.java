@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The life of the desk's children: it decides, records, and returns the reports. Delivering them is not its job. */
 public final class Engine {
+    private static final int CANCELLED_BY_HAND_KEPT = 1_000;
+
     private final Context context;
     private final Books books;
     private final Matcher matcher;
@@ -46,10 +48,10 @@ public final class Engine {
     private final BiConsumer<VenueChild, EngineReport> unasked;
     private final Map<String, VenueChild> open = new LinkedHashMap<>();
     private final Map<String, NavigableMap<Long, VenueChild>> openBySession = new HashMap<>();
+    private final List<VenueChild> cancelledByHand = new ArrayList<>();
     private List<EngineReport> arrivalReports = new ArrayList<>();
     private long lastArrival;
     private long lastFill;
-    private long cancelledByHandFromMicros = Long.MAX_VALUE;
 
     /** {@code unasked} gets the reports that answer no request, such as a resting child's fill. */
     public Engine(
@@ -90,9 +92,9 @@ public final class Engine {
         return trades;
     }
 
-    /** When the oldest child that has been cancelled by hand entered, on the venue's clock. Never is the highest long. */
-    public long cancelledByHandFromMicros() {
-        return cancelledByHandFromMicros;
+    /** The first thousand. */
+    public List<VenueChild> cancelledByHand() {
+        return cancelledByHand;
     }
 
     public int openCount() {
@@ -228,8 +230,9 @@ public final class Engine {
         if (!context.inForce().halted()) {
             open.values().stream().filter(which).findFirst().ifPresent(child -> {
                 recorder.cancelByHand(child);
-                cancelledByHandFromMicros =
-                        Math.min(cancelledByHandFromMicros, child.history().enteredMicros());
+                if (cancelledByHand.size() < CANCELLED_BY_HAND_KEPT) {
+                    cancelledByHand.add(child);
+                }
                 unasked.accept(child, withdraw(child, Reason.REQUESTED));
             });
         }
