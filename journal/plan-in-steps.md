@@ -48,7 +48,7 @@ Three patterns failed `price-passed-over` although the router had no better choi
 | Seed | Pattern |
 |---|---|
 | Campaign 11006460, and `price-run` 5501 | The size was out with a child until no other venue could be reached. |
-| Campaign 11007886 | A share waited for an earlier order's child that was held up, and then did better elsewhere. |
+| Campaign 11007886, and `price-run` 5501 after the fixes | A share waited for an earlier order's child that was held up or rejected, and then did better elsewhere. |
 | `price-run` 7004 | A later order's child was already on its way to the offer, and took it. |
 
 Excusing every child that was out too late would have hidden the bug of seed 5503. So an order that ends short is excused only for its first child on a venue, or one that took longer than the venue's stated round trip.

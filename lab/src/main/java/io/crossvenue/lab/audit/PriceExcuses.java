@@ -30,6 +30,9 @@ final class PriceExcuses {
     /** The desk's takers that found less than they came for, by when they ended. */
     private final Map<Side, NavigableMap<Long, List<Shortfall>>> shortfalls = new HashMap<>();
 
+    /** Those and the ones that were rejected or lost, by when word of that left their venue. */
+    private final Map<Side, NavigableMap<Long, List<Shortfall>>> failures = new HashMap<>();
+
     /** When the desk's resting children were cancelled. */
     private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
 
@@ -58,25 +61,21 @@ final class PriceExcuses {
         }
         Side opposite = new Side(own.venue(), own.contract(), !own.bid());
         Line done = child.done;
-        if (done != null && done.status.equals("cancelled")) {
-            if (!child.order.ioc && recorded.test(own)) {
-                cancelled
-                        .computeIfAbsent(own, first -> new TreeMap<>())
-                        .computeIfAbsent(done.t, first -> new ArrayList<>())
-                        .add(child);
-            } else if (child.order.ioc && recorded.test(opposite)) {
-                shortfalls
-                        .computeIfAbsent(opposite, first -> new TreeMap<>())
-                        .computeIfAbsent(done.t, first -> new ArrayList<>())
-                        .add(new Shortfall(
-                                submittedAt, child.order.t, done.t, child.order.price, child.size - child.filled));
+        boolean wasCancelled = done != null && done.status.equals("cancelled");
+        if (done != null && wasCancelled && !child.order.ioc && recorded.test(own)) {
+            file(cancelled, own, done.t, child);
+        } else if (done != null && child.order.ioc && child.filled < child.size && recorded.test(opposite)) {
+            Shortfall shortfall =
+                    new Shortfall(submittedAt, child.order.t, done.t, child.order.price, child.size - child.filled);
+            long toldAt = child.answeredAt == Long.MAX_VALUE ? done.t : Math.max(done.t, child.answeredAt);
+            file(failures, opposite, toldAt, shortfall);
+            if (wasCancelled) {
+                file(shortfalls, opposite, done.t, shortfall);
             }
         }
         for (Line fill : child.fills) {
             if (recorded.test(opposite) && fill.t <= child.arrivedAt()) {
-                taken.computeIfAbsent(opposite, first -> new TreeMap<>())
-                        .computeIfAbsent(fill.t, first -> new ArrayList<>())
-                        .add(new Take(submittedAt, child.sentAt(), fill.size));
+                file(taken, opposite, fill.t, new Take(submittedAt, child.sentAt(), fill.size));
             }
         }
     }
@@ -141,7 +140,7 @@ final class PriceExcuses {
                 .orElse(Long.MAX_VALUE);
         long firstRoundAt =
                 miss.parent().children.isEmpty() ? 0 : miss.parent().children.get(0).order.t;
-        long aimedAt = within(shortfalls, miss.side(), firstRoundAt, miss.until() + OWN_LINGERS_MICROS)
+        long aimedAt = within(failures, miss.side(), firstRoundAt, miss.until() + OWN_LINGERS_MICROS)
                 .filter(child -> child.readAt < firstRoundAt && child.reaches(miss))
                 .mapToLong(Shortfall::size)
                 .sum();
@@ -160,6 +159,12 @@ final class PriceExcuses {
                                 .allMatch(fill -> miss.submit().surplus(fill) >= Line.times(surplus, fill.size))
                 ? later.stream().mapToLong(fill -> fill.size).sum()
                 : 0;
+    }
+
+    private static <T> void file(Map<Side, NavigableMap<Long, List<T>>> bySide, Side side, long t, T event) {
+        bySide.computeIfAbsent(side, first -> new TreeMap<>())
+                .computeIfAbsent(t, first -> new ArrayList<>())
+                .add(event);
     }
 
     private static <T> Stream<T> within(

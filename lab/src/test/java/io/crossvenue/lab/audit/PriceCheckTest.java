@@ -70,6 +70,7 @@ class PriceCheckTest {
                 named(
                         "a later order set out for the offer once it had chosen",
                         colleagueTakes(100, 5_003, 5_005, 5_023)),
+                named("the earlier child's reject was told before the order came", rejectedAhead(4_995)),
                 named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
@@ -113,6 +114,7 @@ class PriceCheckTest {
                         "its time was up before a far venue could rule a lost child out",
                         losesChildFarAway("deadline", 500)),
                 named("its time was up before a vague reject could be settled", rejected("unavailable", 1_500)),
+                named("a share waited for word of an earlier child's reject", rejectedAhead(5_060)),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -250,6 +252,16 @@ class PriceCheckTest {
     private static RunRecords losesChildFarAway(String finality, long roundTripMs) {
         String state = "'finality':'%s','expiry':'none','roundTripMicros':%d".formatted(finality, 1_000 * roundTripMs);
         return losesChild(alder(finality, 0).line("venues/alder.jsonl", 0, "state", state), "0.50", 100);
+    }
+
+    private static RunRecords rejectedAhead(long toldMs) {
+        String keys = "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':50";
+        return secondRound(pays("0.52", 50), "0.50")
+                .order(4_950, "N", 50)
+                .venue(4_960, "birch", "order", "N-1", keys)
+                .done(4_990, "birch", "N-1", "rejected")
+                .venue(toldMs, "birch", "answered", "N-1", "")
+                .report(toldMs + 1, "N", "cancelled", 0);
     }
 
     private static RunRecords colleagueLeaves() {
