@@ -69,6 +69,36 @@ class UntradeableOfferTest {
     }
 
     @Test
+    void theOrderDoesNotGoBackToItAfterAPartialFillElsewhere() {
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.submit(terms(BUY, 100, 6_000, IOC));
+        missFor(100);
+
+        shard.b.reports(CANCELLED, 14, ScriptedVenue.fill("x", 14));
+
+        assertThat(shard.a.orders).hasSize(2);
+        assertThat(shard.b.child().price()).isEqualTo(5_100);
+    }
+
+    @Test
+    void missesAtPricesThatMovedHideNoneOfThemWhenTheyComeBack() {
+        Terms terms = terms(BUY, 100, 6_000, IOC);
+        shard.submit(terms.with(terms.options().withWorkForMillis(5_000)));
+        for (int price = 4_900; price <= 5_000; price += 100) {
+            shard.a.asks(price, 0);
+            shard.a.asks(price + 100, price == 4_900 ? 100 : 0);
+            shard.a.feedCatchesUp();
+            shard.a.reports(CANCELLED, 0);
+        }
+
+        shard.a.asks(4_900, 100);
+        shard.waitMillis(5);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(4_900, 5_000, 4_900);
+    }
+
+    @Test
     void anOrderThatFindsNothingElseSaysThatThereWasNoSize() {
         long order = shard.submit(terms(BUY, 100, 6_000, IOC));
         missFor(100);

@@ -138,25 +138,30 @@ final class PriceExcuses {
                 .mapToLong(own -> Objects.requireNonNull(own.done).t)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        long firstRoundAt =
-                miss.parent().children.isEmpty() ? 0 : miss.parent().children.get(0).order.t;
-        long aimedAt = within(failures, miss.side(), firstRoundAt, miss.until() + OWN_LINGERS_MICROS)
-                .filter(child -> child.readAt < firstRoundAt && child.reaches(miss))
+        long lastDearerAt = miss.parent().children.stream()
+                .filter(child -> child.fills.stream().anyMatch(fill -> dearer(fill, miss)))
+                .mapToLong(Child::sentAt)
+                .max()
+                .orElse(miss.submit().t);
+        long aimedAt = within(failures, miss.side(), lastDearerAt, miss.until() + OWN_LINGERS_MICROS)
+                .filter(child -> child.readAt < lastDearerAt && child.reaches(miss))
                 .mapToLong(Shortfall::size)
                 .sum();
-        return Math.max(betteredAfter(miss, colleagueLeftAt), Math.min(aimedAt, betteredAfter(miss, firstRoundAt)));
+        return Math.max(betteredAfter(miss, colleagueLeftAt), Math.min(aimedAt, betteredAfter(miss, lastDearerAt)));
+    }
+
+    private static boolean dearer(Line fill, Miss miss) {
+        long surplus = miss.best().withinLimit(miss.submit()) - miss.best().fee();
+        return miss.submit().surplus(fill) < Line.times(surplus, fill.size);
     }
 
     /** What the order's children from then on filled, if that completed it and none of it was dearer than the price passed over. */
     private static long betteredAfter(Miss miss, long leftAt) {
-        long surplus = miss.best().withinLimit(miss.submit()) - miss.best().fee();
         List<Line> later = miss.parent().children.stream()
-                .filter(child -> child.order.t > leftAt)
+                .filter(child -> child.sentAt() > leftAt)
                 .flatMap(child -> child.fills.stream())
                 .toList();
-        return miss.parent().filled() == miss.submit().size
-                        && later.stream()
-                                .allMatch(fill -> miss.submit().surplus(fill) >= Line.times(surplus, fill.size))
+        return miss.parent().filled() == miss.submit().size && later.stream().noneMatch(fill -> dearer(fill, miss))
                 ? later.stream().mapToLong(fill -> fill.size).sum()
                 : 0;
     }

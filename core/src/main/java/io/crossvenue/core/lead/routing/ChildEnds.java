@@ -88,13 +88,12 @@ public final class ChildEnds {
             return;
         }
         boolean fellShort = !child.intent().resting() && child.state() == ChildState.CANCELLED;
+        long cost =
+                order.terms().yesSide().cost(Liquidity.ownChild(order, child).price());
         if (child.filled() > 0) {
-            work.misses.filled(child.venue());
+            work.misses.filled(child.venue(), cost);
         } else if (fellShort) {
-            long cost = order.terms()
-                    .yesSide()
-                    .cost(Liquidity.ownChild(order, child).price());
-            work.misses.missed(child.venue(), cost, time.nowNs());
+            work.misses.missed(child, cost, time.nowNs());
         }
         if (fellShort) {
             // A later child may have overtaken this one, and left the size that it had claimed.

@@ -1,49 +1,52 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.order.Child;
 import java.util.HashMap;
 import java.util.Map;
 
 /**
  * The prices on each venue at which one order's takers have found nothing. A feed can show an offer that nobody can
- * trade with, so the order leaves such an offer out for a growing time, and goes on to the next best. Its first miss
- * hides nothing, since the size may have gone and come back.
+ * trade with. So when the order goes back to a price that it has missed, and misses again, it leaves that price out for
+ * a while and takes the next best. One miss hides nothing, since the size may have gone and come back.
  */
 final class Misses {
-    private static final long FIRST_PAUSE_NS = 20 * Time.MILLIS;
-    private static final long PAUSE_MAX_NS = 1_000 * Time.MILLIS;
+    /** It runs from the order's last miss anywhere, or two slow venues could take turns to hide a third. */
+    private static final long PAUSE_NS = 1_000 * Time.MILLIS;
+
+    private static final long NOTHING = Long.MIN_VALUE;
 
     private final Map<String, Miss> lastByVenue = new HashMap<>(0);
-
-    /** Each pause runs from the order's last miss anywhere, or two slow venues could take turns to hide a third. */
     private long missedNs;
 
-    /** {@code cost} is the child's price of YES, as a cost. It would have taken any better price too. */
-    private record Miss(long cost, long pauseNs) {}
+    /** Both prices are of YES, as costs, and stand for every better price too. */
+    private record Miss(long cost, long heardAtMicros, long hiddenThrough) {}
 
-    void missed(String venue, long cost, long nowNs) {
-        Miss last = lastByVenue.get(venue);
-        long pauseNs = last == null ? 0 : Math.min(PAUSE_MAX_NS, Math.max(FIRST_PAUSE_NS, 2 * last.pauseNs));
-        lastByVenue.put(venue, new Miss(cost, pauseNs));
+    void missed(Child taker, long cost, long nowNs) {
+        Miss last = lastByVenue.get(taker.venue());
+        long hidden = last == null || pauseLeftNs(nowNs) <= 0 ? NOTHING : last.hiddenThrough;
+        boolean again = last != null && cost <= last.cost && taker.createdAtMicros() >= last.heardAtMicros;
+        lastByVenue.put(taker.venue(), new Miss(cost, taker.endedAtMicros(), again ? Math.max(hidden, cost) : hidden));
         missedNs = nowNs;
     }
 
-    void filled(String venue) {
-        lastByVenue.remove(venue);
+    /** A fill at a dearer price says nothing for the one that was missed. */
+    void filled(String venue, long cost) {
+        lastByVenue.computeIfPresent(venue, (name, last) -> cost <= last.cost ? null : last);
     }
 
     /** The order leaves out the venue's prices up to this cost. */
     long hiddenThrough(String venue, long nowNs) {
         Miss last = lastByVenue.get(venue);
-        return last != null && nowNs - missedNs < last.pauseNs ? last.cost : Long.MIN_VALUE;
+        return last != null && pauseLeftNs(nowNs) > 0 ? last.hiddenThrough : NOTHING;
     }
 
-    /** How long until some offer that is left out counts again, or {@link Long#MAX_VALUE}. */
+    /** How long until the offers that are left out count again, or {@link Long#MAX_VALUE}. */
     long nextTryNs(long nowNs) {
-        return lastByVenue.values().stream()
-                .mapToLong(miss -> missedNs + miss.pauseNs - nowNs)
-                .filter(leftNs -> leftNs > 0)
-                .min()
-                .orElse(Long.MAX_VALUE);
+        return !lastByVenue.isEmpty() && pauseLeftNs(nowNs) > 0 ? pauseLeftNs(nowNs) : Long.MAX_VALUE;
+    }
+
+    private long pauseLeftNs(long nowNs) {
+        return missedNs + PAUSE_NS - nowNs;
     }
 }
