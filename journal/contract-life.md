@@ -36,6 +36,10 @@ Each figure is one run's median of 31 edits, in milliseconds of the thread's CPU
 The first comparison put the rows of unshared blocks in a hash map, and adding 500 took 47 ms of wall time. Walking both versions in step reads only what differs.
 
 **What it costs.** Building a whole desk of 200,000 takes about 0.65 s, against 0.06 s in 0.4.0, which had no index. Starting from a similar desk was no quicker, since comparing the rows costs as much. It is kept because the comparisons that follow then find the rows shared.
+A second measurement of that build gave 0.57 s of CPU cold and 0.33 s warm. It is paid at a start, and when a replica takes a snapshot or a whole desk.
+On three routers and five cores of a heavily loaded machine, with 199,000 contracts on three venues, a follower was ready 11 s after a kill and 10 s after losing its disk, and no leader changed.
+Replacing 19,900 symbols took 8.6 s, and raised a bystander's p99 acknowledgement from 16 to 106 ms, against a target of 50. With 1 GB of heap in place of 2, which was nearly full, it caused two elections.
+In that run, paging through all the contracts took 71 s, since each page sorts them all.
 Contracts are now in the order of their names, not of their listing.
 
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
