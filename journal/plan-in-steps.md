@@ -52,3 +52,16 @@ Three patterns failed `price-passed-over` although the router had no better choi
 | `price-run` 7004 | A later order's child was already on its way to the offer, and took it. |
 
 Excusing every child that was out too late would have hidden the bug of seed 5503. So an order that ends short is excused only for its first child on a venue, or one that took longer than the venue's stated round trip.
+
+## What is still open
+Of 36 fresh simulated seeds of `sick-venue`, `price-run` and `price-run` with `orders.workForMs=400`, run during the last fixes, three still fail `price-passed-over`.
+They had one router, 20 traders and 20,000 updates a second, and `sick-venue` had 5 s of warm-up.
+
+| Run | What the records show |
+|---|---|
+| `price-run` with 400 ms, seeds 8208 and 8303 | One order in each lost about 12 cents, while earlier orders for the same side were open. |
+| `sick-venue`, seed 8301 | Nine findings. In one that was read, birch took no children for 3.5 s while earlier orders were open, and a later one went elsewhere. In another, an order ended unfilled after 23 ms, with no earlier `ioc` order open. |
+
+We think that most are size which an earlier order held while it waited, and then did not take. The rules allow that, but no venue's record shows a hold, so nothing excuses it. None was traced in the router.
+The unfilled order is probably a bug of ours. While it waited, a later order's child missed the best price, and that order was planned at once and claimed all the dearer size.
+The earlier order was planned only at its next look, and found nothing left. One queue for each side of a contract, served oldest first, would prevent that.
