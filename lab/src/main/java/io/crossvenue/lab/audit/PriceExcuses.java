@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** What the desk's own children did to the books, and how much of a price that was passed over they explain. */
@@ -95,19 +96,37 @@ final class PriceExcuses {
 
     /**
      * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what another
-     * order took just afterwards was that order's to take, if it came earlier or its child was already on its way.
+     * order took just afterwards was that order's to take, if it came earlier or its child left when this one could want nothing.
      */
     private long takenByOthers(Miss miss) {
-        long lastChoiceAt = miss.parent().filled() < miss.submit().size
-                ? miss.until()
-                : miss.parent().children.stream().mapToLong(Child::sentAt).max().orElseThrow();
+        long choseAt = dearerSentAt(miss).min().orElse(miss.until());
         return Stream.concat(
                         within(taken, miss.side(), miss.from(), miss.until()),
                         within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                                .filter(take ->
-                                        take.submittedAt < miss.submit().ackedAt || take.sentAt <= lastChoiceAt))
+                                .filter(take -> take.submittedAt < miss.submit().ackedAt
+                                        || (take.sentAt <= choseAt && wasAllOut(miss, take.sentAt))))
                 .mapToLong(Take::size)
                 .sum();
+    }
+
+    /** When the order sent each child that paid more than the price passed over. */
+    private static LongStream dearerSentAt(Miss miss) {
+        return miss.parent().children.stream()
+                .filter(child -> child.fills.stream().anyMatch(fill -> dearer(fill, miss)))
+                .mapToLong(Child::sentAt);
+    }
+
+    /** Whether all of the order's size had filled or was with children whose ends it need not have heard. */
+    private boolean wasAllOut(Miss miss, long t) {
+        return miss.parent().children.stream()
+                        .filter(child -> child.sentAt() <= t)
+                        .mapToLong(child -> heardOfEndBy(child, t) ? child.filled : child.size)
+                        .sum()
+                >= miss.submit().size;
+    }
+
+    private boolean heardOfEndBy(Child child, long t) {
+        return child.done != null && child.done.t + run.venue(child.order.venue).answerMicros() < t;
     }
 
     /** An earlier order's child was on its way to the size, and missed it only because a later order's got there first. */
@@ -138,11 +157,7 @@ final class PriceExcuses {
                 .mapToLong(own -> Objects.requireNonNull(own.done).t)
                 .min()
                 .orElse(Long.MAX_VALUE);
-        long lastDearerAt = miss.parent().children.stream()
-                .filter(child -> child.fills.stream().anyMatch(fill -> dearer(fill, miss)))
-                .mapToLong(Child::sentAt)
-                .max()
-                .orElse(miss.submit().t);
+        long lastDearerAt = dearerSentAt(miss).max().orElse(miss.submit().t);
         long aimedAt = within(failures, miss.side(), lastDearerAt, miss.until() + OWN_LINGERS_MICROS)
                 .filter(child -> child.readAt < lastDearerAt && child.reaches(miss))
                 .mapToLong(Shortfall::size)

@@ -71,6 +71,10 @@ class PriceCheckTest {
                         "a later order set out for the offer once it had chosen",
                         colleagueTakes(100, 5_003, 5_005, 5_023)),
                 named("the earlier child's reject was told before the order came", rejectedAhead(4_995)),
+                named("a later order set out for the offer while it waited with nothing out", laterOrderSetsOut(waits())),
+                named(
+                        "a later order set out for the offer between its two dear rounds",
+                        laterOrderSetsOut(paysTwice())),
                 named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
@@ -262,6 +266,28 @@ class PriceCheckTest {
                 .done(4_990, "birch", "N-1", "rejected")
                 .venue(toldMs, "birch", "answered", "N-1", "")
                 .report(toldMs + 1, "N", "cancelled", 0);
+    }
+
+    /** It takes all of birch's offer just after the order's end. */
+    private static RunRecords laterOrderSetsOut(RunRecords records) {
+        return offer(records, "0.50", 4_000, 6_000)
+                .order(5_004, "M", 100)
+                .child(5_006, "birch", "M-1", 100)
+                .fill(5_023, "birch", "M-1", 100, "0.50", "0")
+                .done(5_023, "birch", "M-1", "filled")
+                .report(5_024, "M", "filled", 100);
+    }
+
+    private static RunRecords waits() {
+        return submitted(IOC).report(5_010, "L", "cancelled", 0);
+    }
+
+    private static RunRecords paysTwice() {
+        return pays("0.52", 50)
+                .child(5_006, "alder", "L-2", 50)
+                .fill(5_008, "alder", "L-2", 50, "0.52", "0")
+                .done(5_008, "alder", "L-2", "filled")
+                .report(5_010, "L", "filled", 100);
     }
 
     private static RunRecords colleagueLeaves() {

@@ -189,12 +189,15 @@ class FinishedOrdersTest {
         Routers.Node vouched = routers.nodes.get(atLeader ? leader : (leader + 1) % 3);
 
         routers.result(vouched.router.vouchWithout(vouched.id));
+        routers.offerAt("0.01");
 
         for (int each = 0; each < shards; each++) {
             int asked = each;
             assertThat(routers.ask(front -> front.health(asked)).kills()).contains(Kill.DESK);
         }
         routers.awaitReady();
+        routers.runFor(3_000);
+        assertThat(routers.childrenAtVenue()).isEqualTo(41);
         assertThat(routers.order("open").stop()).isEqualTo(Stop.KILL_SWITCH);
     }
 
