@@ -36,13 +36,24 @@ final class TiedSize {
     List<Child> children(boolean endedShort) {
         return parent.children.stream()
                 .filter(child -> child.filled < child.size && !sentTooLate(child) && toldAt(child) >= lastSendAt)
-                .filter(child -> !endedShort || firstAtItsVenue(child) || heldUp(child))
+                .filter(child -> heldUp(child) || (endedShort ? firstAtItsVenue(child) : !missedTwiceBefore(child)))
                 .toList();
     }
 
     private boolean firstAtItsVenue(Child child) {
         return parent.children.stream()
                 .noneMatch(other -> other.order.venue.equals(child.order.venue) && endedAt(other) < child.sentAt());
+    }
+
+    /** An offer on which two children have found nothing is no reason to give up the last chance of another. */
+    private boolean missedTwiceBefore(Child child) {
+        return parent.children.stream()
+                        .filter(other -> other.order.venue.equals(child.order.venue)
+                                && other.order.price == child.order.price
+                                && other.filled == 0
+                                && endedAt(other) < child.sentAt())
+                        .count()
+                >= 2;
     }
 
     private boolean heldUp(Child child) {

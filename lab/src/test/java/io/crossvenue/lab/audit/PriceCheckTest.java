@@ -71,10 +71,16 @@ class PriceCheckTest {
                         "a later order set out for the offer once it had chosen",
                         colleagueTakes(100, 5_003, 5_005, 5_023)),
                 named("the earlier child's reject was told before the order came", rejectedAhead(4_995)),
-                named("a later order set out for the offer while it waited with nothing out", laterOrderSetsOut(waits())),
+                named(
+                        "a later order set out for the offer while it waited with nothing out",
+                        laterOrderSetsOut(waits())),
+                named(
+                        "a later order set out for the offer while it waited with nothing out",
+                        laterOrderSetsOut(waits())),
                 named(
                         "a later order set out for the offer between its two dear rounds",
                         laterOrderSetsOut(paysTwice())),
+                named("it paid more at the last moment, after a third try at an empty offer", triesAndThenPays(3)),
                 named("its child came back in time for another", heldUntil(5_900, "0.50", false)),
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
@@ -111,6 +117,7 @@ class PriceCheckTest {
                 named("its venues left birch out", offer(unfilled(IOC + ",'venues':'alder'"), "0.50", 4_000, 6_000)),
                 named("its time was up before a lost child could be settled", losesChild("0.50", 100, 1_500)),
                 named("its first child at a venue came back too late for another", heldUntil(5_990, "0.50", false)),
+                named("it paid more at the last moment, after a second try", triesAndThenPays(2)),
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
                 named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
                 named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
@@ -233,6 +240,23 @@ class PriceCheckTest {
         return records.venue(5_850, "alder", "order", "L-2", keys)
                 .done(endMs, "alder", "L-2", "rejected")
                 .report(Math.max(endMs, 6_001) + 1, "L", "cancelled", 0);
+    }
+
+    /** The last try at alder's offer ends when birch can no longer be reached. */
+    private static RunRecords triesAndThenPays(int tries) {
+        String state = "'finality':'ordered','expiry':'none','roundTripMicros':";
+        String keys = "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':100";
+        RunRecords records = offer(submitted(IOC + ",'workForMs':1000"), "0.50", 4_000, 8_000)
+                .line("venues/alder.jsonl", 0, "state", state + 200_000)
+                .line("venues/birch.jsonl", 0, "state", state + 50_000);
+        for (int n = 1; n <= tries; n++) {
+            long sentMs = 5_850 - 200L * (tries - n);
+            records.venue(sentMs, "alder", "order", "L-" + n, keys).done(sentMs + 120, "alder", "L-" + n, "cancelled");
+        }
+        return records.child(5_980, "alder", "L-9", 100)
+                .fill(5_990, "alder", "L-9", 100, "0.52", "0")
+                .done(5_990, "alder", "L-9", "filled")
+                .report(5_995, "L", "filled", 100);
     }
 
     /** Another order's child for birch's offer is held up for seconds. */
