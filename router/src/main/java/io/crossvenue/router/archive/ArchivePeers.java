@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shard's other archives: how far each has synced, and a link on which to ask it for what is missing here. */
@@ -102,12 +103,16 @@ final class ArchivePeers {
      * what it has, so a majority goes on holding every order that it held.
      */
     boolean mayRefillGap() {
-        long lost = own.lostThrough();
+        return canBeRefilled(own)
+                && allOthersHave(Math.max(own.lostThrough(), own.synced()))
+                && archivePeers.stream().noneMatch(peer -> peer.router < self && canBeRefilled(peer.standing));
+    }
+
+    private boolean canBeRefilled(ArchiveMessage.Standing archive) {
+        long lost = archive.lostThrough();
         return lost > 0
-                && allOthersHave(Math.max(lost, own.synced()))
-                && archivePeers.stream()
-                        .anyMatch(peer -> peer.standing.lostThrough() < lost && peer.standing.wholeAfter() < lost)
-                && archivePeers.stream().noneMatch(peer -> peer.router < self && peer.standing.lostThrough() >= lost);
+                && Stream.concat(Stream.of(own), archivePeers.stream().map(peer -> peer.standing))
+                        .anyMatch(source -> source.lostThrough() < lost && source.wholeAfter() < lost);
     }
 
     boolean hearsMajority() {

@@ -93,6 +93,29 @@ class UnequalGapsTest {
         cluster.nodes.forEach(node -> node.assertHas(1, 10_000));
     }
 
+    @Test
+    void archivesWhoseGapsDifferTakeTurnsToo() {
+        cluster.nodes.forEach(node -> node.add(range(1, 5)));
+        cluster.runFor(1);
+        cluster.nodes.forEach(Archives.Node::restart);
+        cluster.nodes.get(1).replayed(20, range(21, 30));
+        cluster.nodes.get(1).run(Archive::acceptLoss);
+        cluster.runFor(5);
+        cluster.nodes.get(0).replayed(15, range(16, 30));
+        cluster.runFor(5);
+        cluster.nodes.get(2).restored(5);
+        cluster.nodes.get(2).add(range(6, 30));
+
+        for (int millis = 0; millis < 10_000; millis++) {
+            cluster.world.runFor(Duration.ofMillis(1));
+            assertThat(cluster.nodes)
+                    .filteredOn(node -> node.archive.storedThrough() >= version(30))
+                    .hasSizeGreaterThan(1);
+        }
+
+        cluster.nodes.forEach(node -> node.assertHas(1, 30));
+    }
+
     private void restore(int firstLogEndsAt) {
         cluster.nodes.forEach(node -> node.add(range(1, 5)));
         cluster.runFor(1);
