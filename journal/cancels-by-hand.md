@@ -15,7 +15,11 @@ A wrong "by hand" is the worse mistake, since the desk then trades on after a re
 | Also if every router has been in touch, without a break, since the child was sent or last listed | Kept. No process restarted, so nothing was restored, and a router that pulled can reach a leader with its own kill. It holds across handovers. |
 
 **What still stops the desk.** A cancel by hand while a router is down, or has just come back, if the leader's connection cannot vouch for it either.
-That router may have pulled. A child that is made smaller by hand is still taken for a contradiction, or for lost history if its order is older than the last start with no witness.
+That router may have pulled.
+
+**A child that is made smaller by hand** at first quarantined its venue once it filled, or stopped the desk if its order was older than the last start with no witness.
+It now ends only its order. The proof is simpler: no pull reduces a child, and the first list after a start shows every reduction that the log has lost.
+The venue must state the size, in a report or a list. A fill whose total is just too small remains a contradiction, since the total may be the wrong figure.
 
 **Tests.** `CancelsByHandTest`, and `CancelByHandTest` on whole routers, which also pulls from beyond a partition. Four tests in `CancelLogTest` staged a forgotten cancel under the
 very leader that had sent the child. That is now the case of a cancel by hand, so they first change the leader, as any restore does.

@@ -48,6 +48,7 @@ public final class ChildReductions {
             watch.confirmedSize = size;
             watch.reducingTo = size <= watch.reducingTo ? 0 : watch.reducingTo;
         }
+        listener.sized(watch.order, watch.venueOrder.childId(), size);
     }
 
     /** Does nothing unless the child has yet to come down to this size. */

@@ -66,6 +66,9 @@ public final class Gateway {
         /** The venue has confirmed a smaller size. Returns whether the ledger has taken that. */
         boolean reduced(long order, String childId, long size);
 
+        /** The venue says that this is the child's whole size, whether or not it was asked for. */
+        default void sized(long order, String childId, long size) {}
+
         /** One of the order's children has now waited long for an answer, or has had one. */
         void waitChanged(long order);
 

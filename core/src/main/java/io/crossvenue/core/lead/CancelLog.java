@@ -93,20 +93,44 @@ final class CancelLog {
         whenCommitted.accept(send);
     }
 
-    /** A child from before a doubtful start that is smaller than the log knows was reduced by entries that are lost. */
+    /**
+     * The venue has stated the child's whole size. No pull makes a child smaller, and the first list after a doubtful start shows
+     * each reduction that the log has lost. So any later one that the log lacks was made by hand.
+     */
     void sizeAtVenue(Order order, Child child, long size) {
+        if (!logsUnaskedReduction(order, child, size)) {
+            return;
+        }
+        if (proposals.ledger().history().awaits(order, child.venue())) {
+            reductionLost(child, size);
+        } else {
+            byHand.reduced(order, child);
+        }
+    }
+
+    /** A total that is too small contradicts the child's size, unless the child is from before a doubtful start. */
+    void filledAt(Order order, Child child, long total) {
         History history = proposals.ledger().history();
-        if (size < child.intent().leastSize()
-                && order.number() <= Math.max(history.restart().ordersThrough(), history.lostThrough())
+        if (order.number() <= Math.max(history.restart().ordersThrough(), history.lostThrough())
+                && logsUnaskedReduction(order, child, total)) {
+            reductionLost(child, total);
+        }
+    }
+
+    /** Logs a size below any that was asked for, which frees nothing. Returns whether it did, for an order that would go on. */
+    private boolean logsUnaskedReduction(Order order, Child child, long size) {
+        return size < child.intent().leastSize()
                 && proposals.propose(new OrderEdit.ReduceChild(order.number(), child.id(), size))
                 && order.stop() == null
-                && proposals.ledger().kills().by(order) == null) {
-            proposals.propose(new HistoryCommand.HistoryLost(
-                    0,
-                    0,
-                    child.venue() + " has reduced " + child.id() + " to " + Sizes.text(size)
-                            + ", and the log has no such request"));
-        }
+                && proposals.ledger().kills().by(order) == null;
+    }
+
+    private void reductionLost(Child child, long size) {
+        proposals.propose(new HistoryCommand.HistoryLost(
+                0,
+                0,
+                child.venue() + " has reduced " + child.id() + " to " + Sizes.text(size)
+                        + ", and the log has no such request"));
     }
 
     /**
@@ -123,7 +147,7 @@ final class CancelLog {
             return;
         }
         if (byHand.explains(order, child, pushed)) {
-            byHand.stop(order, child);
+            byHand.cancelled(order, child);
         } else if (!history.cancelMayBeUnlogged(order, child.venue())) {
             proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
         } else if (order.amending() == null) {

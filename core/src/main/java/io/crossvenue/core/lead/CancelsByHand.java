@@ -15,7 +15,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
- * Ends an order whose child somebody has cancelled at its venue, such as on the venue's web site. The venue reports that just
+ * Ends an order whose child somebody has cancelled or made smaller at its venue, such as on the venue's web site. The venue reports that just
  * as it does a cancel that a restored log has forgotten, or a pull's. Both of those must stop the whole desk, so a cancel
  * counts as made by hand only once both are ruled out.
  */
@@ -55,16 +55,25 @@ final class CancelsByHand {
         return allRoutersInTouchForNs.getAsLong() > Math.min(ageNs, gateway.sinceListedNs());
     }
 
-    /** Whoever did it wanted the order gone, so its size is not routed again. */
-    void stop(Order order, Child child) {
+    void cancelled(Order order, Child child) {
+        stop(order, child, "cancelled");
+    }
+
+    void reduced(Order order, Child child) {
+        stop(order, child, "made smaller");
+    }
+
+    /** Whoever did it wanted that size gone, so it is not routed again. */
+    private void stop(Order order, Child child, String deed) {
         String venue = child.venue();
         proposals.propose(new OrderEdit.StopOrder(order.number(), Stop.OPERATOR, venue));
         if (untold.computeIfPresent(venue, (name, count) -> count + 1) == null) {
             alert(
                     venue,
-                    "%s: was cancelled at %s by somebody other than the router, so its order (%s, %s) is cancelled too"
+                    "%s: was %s at %s by somebody other than the router, so its order (%s, %s) is cancelled too"
                             .formatted(
                                     child.id(),
+                                    deed,
                                     venue,
                                     order.key().trader(),
                                     order.key().contract()));
@@ -79,7 +88,7 @@ final class CancelsByHand {
             if (more != null && more > 0) {
                 alert(
                         venue,
-                        "%s: somebody other than the router has cancelled %d more there, so their orders are cancelled too"
+                        "%s: somebody other than the router has cancelled or reduced %d more there, so their orders are cancelled too"
                                 .formatted(venue, more));
             }
         });

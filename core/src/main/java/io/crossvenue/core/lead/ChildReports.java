@@ -95,7 +95,7 @@ final class ChildReports implements Gateway.Listener {
         if (report.cancelledOnRequest()) {
             cancels.cancelledOnRequest(order, before, report.queryId() == 0);
         } else if (report.state() == ChildState.FILLED) {
-            cancels.sizeAtVenue(order, before, report.filled());
+            cancels.filledAt(order, before, report.filled());
         }
         proposals.propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
         stopIfOutgrown(proposals.order(number));
@@ -139,6 +139,11 @@ final class ChildReports implements Gateway.Listener {
         Child was = Objects.requireNonNull(before.child(childId));
         withChild(number, childId, (order, child) -> routing.effects.reduced(order, was, child));
         return true;
+    }
+
+    @Override
+    public void sized(long number, String childId, long size) {
+        withChild(number, childId, (order, child) -> cancels.sizeAtVenue(order, child, size));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead;
 
 import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.FILLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -137,6 +138,51 @@ class CancelsByHandTest {
         reportCancel(0, 0);
 
         assertThat(shard.ledger.history().loss()).isNotEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void aChildThatIsMadeSmallerByHandEndsOnlyItsOrder(boolean olderThanAStart, boolean onlyListed) {
+        long bystander = shard.restOnA();
+        long order = shard.restOnA();
+        if (olderThanAStart) {
+            shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false));
+            shard.leader.propose(new HistoryCommand.Listed("A", shard.a.now()));
+        }
+
+        reduceTo40(order, onlyListed);
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+        shard.a.reports(FILLED, 40, ScriptedVenue.fill("x", 40));
+        shard.waitMillis(500);
+
+        assertThat(shard.ledger.history().loss()).isEmpty();
+        assertThat(shard.ledger.mayRouteTo("A")).isTrue();
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.order(order).filled()).isEqualTo(40_00);
+        assertThat(shard.order(bystander).stop()).isNull();
+        assertThat(shard.a.orders).hasSize(2);
+        assertThat(shard.ledger.alerts()).last().extracting(Note::text).asString().contains("was made smaller at A");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSmallerChildStopsTheDeskUntilTheVenueHasListedAfterAStartWithNoWitness(boolean onlyListed) {
+        long order = shard.restOnA();
+        shard.leader.propose(new HistoryCommand.Restarted(1, 0, List.of("A"), false, false));
+
+        reduceTo40(order, onlyListed);
+
+        assertThat(shard.ledger.history().loss()).contains("has reduced");
+    }
+
+    private void reduceTo40(long number, boolean onlyListed) {
+        String childId = shard.a.child().childId();
+        if (onlyListed) {
+            shard.leader.sizeAtVenue(shard.order(number), shard.order(number).child(childId), 40_00);
+            shard.commit();
+        } else {
+            shard.a.says(new VenueReport.Reduced(childId, shard.a.now(), 40_00));
+        }
     }
 
     private void reportCancel(int child, long queryId) {

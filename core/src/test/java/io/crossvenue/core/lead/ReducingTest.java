@@ -61,10 +61,12 @@ class ReducingTest {
         assertThat(shard.a.orders).hasSize(1);
     }
 
-    @Test
-    void aSizeThatNobodyAskedForFreesNothing() {
-        confirm(40);
-        shard.amend(order, new Amendment("r1", 60_00, 0));
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aSizeThatNobodyAskedForFreesNothing(boolean anotherWasAskedFor) {
+        if (anotherWasAskedFor) {
+            shard.amend(order, new Amendment("r1", 60_00, 0));
+        }
         confirm(40);
 
         assertThat(shard.order(order).reserved()).isEqualTo(100_00);
