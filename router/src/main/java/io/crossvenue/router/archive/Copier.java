@@ -86,6 +86,7 @@ final class Copier {
     /** The store or its ledger has been replaced, so all that was asked or copied so far counts for nothing. */
     void startAgain() {
         outdated = true;
+        slow = null; // It may be the only peer that can refill a gap.
         holdingsFrom = null;
         holdingsThrough = 0;
         salvage.startAgain();
