@@ -13,6 +13,7 @@ A wrong "by hand" is the worse mistake, since the desk then trades on after a re
 | The same, if the venue is `ordered` or pushed the report to us | Kept. A venue reports to the newest logon. It works while a router is down, and says nothing about a cancel made while the venue was out of reach. |
 | Also if this leader had seen the child live, and every router is in touch now | Built, and it failed its own test. A venue that is cut off for three seconds moves the lead, and the new leader has seen nothing. An outage is just when people use the venue's site. |
 | Also if every router has been in touch, without a break, since the child was sent or last listed | Kept. No process restarted, so nothing was restored, and a router that pulled can reach a leader with its own kill. It holds across handovers. |
+| The same, and they must stay in touch for another second | Kept. A router that is cut off seems in touch for up to 800 ms. In the simulator, all 72 pulls that began within 400 ms of a cut, by a router that then died, passed for clicks. The API takes a pull that soon only if some shard already had no leader. The order still ends at once, and the desk stops a second later. |
 
 **What still stops the desk.** A cancel by hand while a router is down, or has just come back, if the leader's connection cannot vouch for it either.
 That router may have pulled.

@@ -147,7 +147,7 @@ final class CancelLog {
             return;
         }
         if (byHand.explains(order, child, pushed)) {
-            byHand.cancelled(order, child);
+            byHand.cancelled(order, child, pushed);
         } else if (!history.cancelMayBeUnlogged(order, child.venue())) {
             proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
         } else if (order.amending() == null) {

@@ -4,6 +4,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.ledger.HistoryCommand;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Child;
@@ -22,6 +23,9 @@ import java.util.function.LongSupplier;
 final class CancelsByHand {
     /** One click can cancel thousands, and their alerts must not push all others out of the list. */
     private static final long ALERT_EVERY_NS = 10_000 * Time.MILLIS;
+
+    /** Longer than a silent router takes to count as out of touch. */
+    private static final long SILENCE_SHOWS_NS = 1_000 * Time.MILLIS;
 
     private final Proposals proposals;
     private final Function<String, Gateway> gateways;
@@ -55,8 +59,21 @@ final class CancelsByHand {
         return allRoutersInTouchForNs.getAsLong() > Math.min(ageNs, gateway.sinceListedNs());
     }
 
-    void cancelled(Order order, Child child) {
+    /** For a cancel that this {@link #explains}. */
+    void cancelled(Order order, Child child, boolean pushed) {
+        if (!gateways.apply(child.venue()).endedUnderOurLogon(child.id(), pushed)) {
+            stopDeskUnlessRoutersStayInTouch(child);
+        }
         stop(order, child, "cancelled");
+    }
+
+    /** A router that has just been cut off still seems in touch, and may have pulled already. */
+    private void stopDeskUnlessRoutersStayInTouch(Child child) {
+        time.after(SILENCE_SHOWS_NS, () -> {
+            if (allRoutersInTouchForNs.getAsLong() < SILENCE_SHOWS_NS) {
+                proposals.propose(new HistoryCommand.UnloggedCancel(child.venue(), child.id()));
+            }
+        });
     }
 
     void reduced(Order order, Child child) {

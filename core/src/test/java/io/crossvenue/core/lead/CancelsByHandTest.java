@@ -161,7 +161,11 @@ class CancelsByHandTest {
         assertThat(shard.order(order).filled()).isEqualTo(40_00);
         assertThat(shard.order(bystander).stop()).isNull();
         assertThat(shard.a.orders).hasSize(2);
-        assertThat(shard.ledger.alerts()).last().extracting(Note::text).asString().contains("was made smaller at A");
+        assertThat(shard.ledger.alerts())
+                .last()
+                .extracting(Note::text)
+                .asString()
+                .contains("was made smaller at A");
     }
 
     @ParameterizedTest

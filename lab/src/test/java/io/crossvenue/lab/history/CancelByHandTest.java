@@ -53,4 +53,21 @@ class CancelByHandTest {
         assertThat(routers.result(leader.send(front -> front.health(0))).lostHistory())
                 .contains("admin pull");
     }
+
+    @ParameterizedTest
+    @EnumSource
+    void aPullStopsTheDeskThoughItsRouterStillSeemsInTouchAndThenDies(Finality finality) {
+        Routers routers = Routers.trading(1, finality);
+        routers.runFor(3_000);
+        routers.rest("resting");
+        Routers.Node cutOff = routers.follower();
+        routers.partition(cutOff);
+
+        routers.result(cutOff.router.pull("ops"));
+        routers.await(() -> routers.liveAtVenue() == 0);
+        cutOff.host.machine().powerOff();
+        routers.runFor(15_000);
+
+        assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("admin pull");
+    }
 }
