@@ -75,9 +75,6 @@ class PriceCheckTest {
                         "a later order set out for the offer while it waited with nothing out",
                         laterOrderSetsOut(waits())),
                 named(
-                        "a later order set out for the offer while it waited with nothing out",
-                        laterOrderSetsOut(waits())),
-                named(
                         "a later order set out for the offer between its two dear rounds",
                         laterOrderSetsOut(paysTwice())),
                 named("it paid more at the last moment, after a third try at an empty offer", triesAndThenPays(3)),

@@ -1,0 +1,78 @@
+# Checks that changed with release 0.5.0
+
+A check may be replaced only by one as strict. A model-run reviewer who wrote none of the changes compared the tests, draws and audit rules that changed between 438e1616 and 1aa2ce35 with what they replaced.
+No scenario changed, four were added, and the campaign only gained draws. Four checks had become looser than they needed to be, and are tightened.
+The reviewer wrote three of those mends, and nobody else has checked them.
+
+## The price check
+
+Each new excuse reads only the venues' records and the client's. One field, `sent`, is the router's own word, which the venue copies from the order.
+The reviewer ran the old and the new check on the same records. A count is of violations, and one order can have several.
+
+| Records | 0.4.0's check | The new one | After the mends |
+|---|--:|--:|--:|
+| 0.4.0, campaign seed 11008460 (H5) | 1 | 1 | 1 |
+| 0.4.0, `sick-venue` 9103 (H4) | 10 | 10 | 10 |
+| 0.4.0, `price-run` 5503 with 400 ms to work and 20 traders (H4) | 1 | 1 | 1 |
+| The same with all its traders | 5 | 1 | 1 |
+| 0.4.0, `price-run` 5501 with 400 ms to work and 20 traders | 3 | 0 | 0 |
+| 0.4.0, `price-run` with `--policy one-venue` | 345 | 344 | 344 |
+| A phantom offer, and a router with `Misses` and `LastRound` disabled (H1) | 7 | 3 | 6 |
+
+The excused violations of 5501 and 5503 are of one order each. Its child was held up for over 300 ms by a stalled venue, at a price as good as any, so the excuse is right.
+
+Two other mutants passed both the old check and the new: one whose waits claim nothing, and one without `Misses` alone, which `LastRound` mostly rescues.
+Neither check can see H2, since both excuse any price at which a child of the desk's rests. H3 was not tried. Scripted tests hold both.
+
+| Excuse | Verdict |
+|---|---|
+| Size was out with a child until no other venue could be reached | It follows from "no order pays more to save time". But it was **looser than needed**: an order could send six children to a phantom, pay more at the last moment, and pass. A third try at a price that has twice given nothing is no longer excused. |
+| A later order's child was on its way to the offer | **Looser than needed.** It was the excuse that [an earlier review refused](changed-checks.md), and it also let a second dear round explain the first. The child must now have left before the order first paid more, and while all of the order's size was out. Seed 7004 still passes. |
+| A share waited for a child that failed, and then did as well elsewhere | Right in kind, and bounded by that child's size and by what the share filled. **Still loose in one way:** it asks only that the child was out at the order's last dear round, so it can also explain an earlier one. |
+| A lost or vaguely rejected child is out for the status lag and one or two round trips | Right. The round trip is the most that the venue's record ever gave, so a venue that was once slow is allowed too much. |
+
+`PriceCheckTest` has a case for each hole that was closed.
+
+## The simulator
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| The closing check of holdings | It compares the holdings that either archive names, for every pair of trader and contract. | As strict. It reads the raw rows, and a test plants a holding that nobody traded. |
+| The simulated operator, seed 11005270 | It goes on reading the status after any vouch. | Right. It does only what the status says, and `not-recovered` is unchanged. |
+| `last-word-undone`, seed 11007501 | It is not raised if most of the shard's clocks were wrong and one was slow. | Looser, but only by what 0.4.0's promises already assumed. The draw is unchanged. |
+| A stop after a cancel by hand | Any stop passed once some child had been cancelled by hand and any fault had followed. | **Looser than needed.** Since 1ffdb617 the stop's alert must name that child, which the reviewer read and found right. Later stops in such a seed are still not judged. |
+| `OpenSeedsTest` | Neither seed is expected to fail. | Both first passed by another course, which proves nothing. Each bug has since had a fix and a scripted test. |
+| `correction-invented`, and the audit's sums | They count in hundredths. | As strict wherever a venue trades whole contracts. |
+
+## Tests
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| The conversion to hundredths, 345694e7 | 541 hunks of tests. | A script undid the conversion, and 525 were then the same. The other 16 were read, and are right. A bound that was wrongly left unconverted would not show this way. |
+| `everyShardHasStoppedWhenAnAcceptedLossIsAnswered` | Its first form counted children at the venue, and its second only read health. | **Looser.** It now does both. |
+| `ordersThatOnlyTheLeaderKept...` | The others now copy those orders. | Stricter. The old answer is still required when one is down, and both cases count the children. |
+| `TimeChecks`, `CommittedAnswersTest` | A 410 may follow `expireAt`, as well as `enterBy`. | Different by design, and as exact. |
+| `ApiDescription` | The document lets answers gain fields, and the test closes each object again. | As strict. |
+| `OrderStoreContract` | Rows of a new index may outlast their orders. | As strict, since it asserts what that index holds. |
+| `DeskHistoryTest` | It no longer compares the index of symbols field by field. | As strict for a missing or wrong entry, since it asks about every symbol. |
+| `BadInputTest`, `FloodTest` | One call takes parameters now, and a refusal has a code. | As strict, with more cases. |
+| `BestSplitTest`, `ModelVenue` | A taker may share a price with the desk's child, up to the size ahead of it. | Different by design, and as exact. Two seeds are added. |
+| `CommitTimingTest`, `OneChildsTroubleTest` | The first moved to `LateChildrenTest`. They allow two commits for eight, and two tries for three. | Stricter. |
+| `PriceFirstTest`, `OwnOrdersTest`, `SpentIdsTest` | A remainder waits for refills, size ahead of a colleague is taken, and ranges are kept by length. | Different by design, and as exact. |
+| `TombstoneTest`, now `SessionEpochTest`, and the tests of refused names | Epochs replace tombstones. | Each case has a twin, but for the stored names and the quota. **The promise is weaker:** a refusal binds only its own SenderCompID, so two cases no longer require that another engine's held order stays out. The changelog says so. |
+
+### Expected failures that went without a fix
+Commit 932c57fc unmarked four tests and fixed nothing. Three now assert the unwanted behaviour, and `ManyFillsTest`'s was deleted. The README moved all four from its known issues to its limits.
+Two are wrong answers to a user: the repeat of a forgotten order trades again after a waiver, and an order that needs over 32 small bites passes a price over.
+The other seven marks that went have a fix each.
+
+## Changed copies of the staged cases
+The copies are not kept, so each change is given here.
+
+| Case | Change | Verdict |
+|---|---|---|
+| Those that use `limit_trader`, and `export_of_the_past_ends` | They clear a limit with `"none"` in place of 0. | As strict. Only the set-up or the clean-up differs. |
+| `adapters_exception_stops_no_router` | Its adapter gains `sizeStepHundredths()`, which asks the sample adapter. | As strict. That is the changelog's upgrade step. |
+| `final_refusal_ends_the_doubt` | As [for 0.3.0](changed-checks.md#changed-copies-of-the-testers-scripts). | As strict. |
+| `mass_cancel_starves_no_new_order` | A second process sends the cancels, 200 batches at a time, and repeats those that are refused. All 60,000 must be accepted. | Stricter than 0.3.0's copy, with the same probes and bound. |
+
