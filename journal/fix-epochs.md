@@ -68,9 +68,38 @@ Three more came from reading, and are in `UnknownNameTest`.
 - While shard 0 is down, a replacement that a risk limit refused lets later ones pass. After a crash only its SendingTime kept its replay from undoing them, so its order now spends its ClOrdID.
   Holding the later ones back would have stopped a trader from cutting the order's size. The random test did not reach this in 1,000 seeds.
 
+## Review
+
+A model-run reviewer that wrote none of the change tried it on three routers with three shards, with a paused and a killed router, and with a session that went on from a 0.4.0 folder.
+Held-up orders and replacements stayed out, and held-up cancels were carried out. It found three wrong answers, of which the first two were known.
+
+| Found | Fix |
+|---|---|
+| A paused router's cancel ended the order that the engine had since given that name, in 2 of 2 tries. | An order keeps the Logon that entered it, and an earlier Logon's cancel spares it unless it gives the OrderID. |
+| The name of a backup engine's refused replacement got OrdStatus 8 on the main engine, whose order was live, in 3 of 3 tries. | Every such answer waits for a save on shard 0, which now says whether the trader has other SenderCompIDs. If so, any open order on the Symbol makes it reason 1. |
+| A cancel that a cursor had skipped was replayed at the next Logon, and only its SendingTime kept it from a later order (seed 151). | The checkpoint moves to a cursor's Logon at once. It got there anyway 2 s later. |
+
+The first fix began by sparing only orders that were not marked as resent, since a resent one may be the cancel's own. That protected nothing: the old cancel could as well arrive first, so the engine must resend it too.
+`RandomEnginesTest` no longer leaves out an order that follows a resent cancel's refusal, which is how it found the third. It then passed 3,000 seeds.
+
+### The tests that the design changed
+
+The verdict is that they are now as strict as before, apart from the promises that the design gives up: finality across SenderCompIDs, the OrderID in the text about a refused name, and refused names whose orders have ended.
+
+| Test | Finding |
+|---|---|
+| `RefusedNameTest` | Two cases no longer looked at what became of the held order. They do again. |
+| `CancelsNameTest` | Nothing asked by a cancel's name after a replacement had failed to take it. That is back. |
+| `RequestOrderTest` | Every held replacement had moved to a second SenderCompID. One of an earlier Logon is back. |
+| `TombstoneTest`, now `SessionEpochTest` | A cut-off leader was tried only with nothing to log. Both cases are there now. |
+| `IdRangeTest`, now `TrimmedTest` | It drew half as many random numbers. It draws 100,000 again. |
+| `SpentIdsTest` | Its bound rose from 20 hashes to 20 for each length of number, which is what exact ranges cost. |
+| `ChangeTest`, `ReusedNameTest`, `LongReplayTest`, `FuzzTest`, `StockEngineTest` | They are as strict or stricter. |
+| `TombstonesTest`, `RefusedNamesTest`, `BusyFoldersTest` | They lost only checks of what was deleted. The released folders that hold it are still opened. |
+
 ## What stays
 
-- A cancel passes every epoch. If its engine gives up on it, is told "unknown" on a new connection, and then uses that ClOrdID for an order, the old copy can still end that order. The test leaves this case out.
-- A connection can be told OrdStatus 8 for a name that only another SenderCompID used, about an order that the first one sent.
+- A cancel passes every epoch, and spares only an order that a later Logon of its own SenderCompID entered. It can still end one that got the name in another way.
+- An order's memory of its spent ids is bounded. Past 10,000 irregular ones it either counts a skipped number as used or must soon refuse every id.
 - If most clocks were far ahead at a Logon and shard 0 alone is then restored, other shards refuse that SenderCompID until the clocks have caught up. Another SenderCompID works.
 - `TombstoneReplay` keeps what old logs need: a lapsed tombstone moved the log's clock, and replicas compare that.

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One cancel, until it is saved or refused. The order's own reports tell the rest. */
 record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Subject subject, RequestSlot slot) {
-    /** A name that no order is known to have is looked up first, or a held-up call could end a later order with that name. */
+    /** A name is looked up first unless the session knows its order, or a held-up cancel could end a later order with that name. */
     void start() {
-        boolean found = subject.named() instanceof OrderRef.ById
-                || (subject.known() == Subject.Root.ORDER && subject.named().equals(subject.root()))
-                || request.sessionContext().reportedOrders().get(subject.named()) != null;
+        ReportedOrder known = request.sessionContext().reportedOrders().get(subject.named());
+        boolean found =
+                subject.named() instanceof OrderRef.ById || (known != null && !request.meantAnother(known.order()));
         if (message.origin().replayed() || !found) {
             lookUp();
         } else {

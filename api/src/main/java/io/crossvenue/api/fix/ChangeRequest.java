@@ -51,13 +51,16 @@ record ChangeRequest(
         return new ChangeDate(date.earliestMicros(), latestMicros, date.source(), date.sequence());
     }
 
-    /** A ClOrdID that named no order can be given to one later, and a replay must not reach that order. */
+    /** A ClOrdID that named no order can be given to one later, and a replay or a held-up message must not reach that order. If a later Logon has only sent this request's own order again, it sends this request again too. */
     boolean meantAnother(Order order) {
         Origin origin = origin();
-        return origin.replayed()
-                && message.target().orderId() == null
-                && !origin.id().equals(order.timeline().cancelId())
-                && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order));
+        if (message.target().orderId() != null
+                || origin.id().equals(order.timeline().cancelId())) {
+            return false;
+        }
+        FixOrigin entry = order.submitted().options().fix();
+        return (entry != null && entry.follows(sessionContext.finder().epoch().logon()))
+                || (origin.replayed() && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)));
     }
 
     /** Another engine's clock may be off, so the cluster's must agree. */
@@ -86,17 +89,17 @@ record ChangeRequest(
     /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */
     void refuse(
             Subject subject, @Nullable ReportedOrder reported, Refusal refusal, RequestSlot slot, Runnable unsaved) {
-        Runnable tell = () -> {
+        Consumer<Refusal> tell = why -> {
             slot.release().run();
             sessionContext.reporter().afterReports(reported, () -> {
-                sessionContext.answers().rejectChange(message, reported, refusal);
+                sessionContext.answers().rejectChange(message, reported, why);
                 slot.done().run();
             });
         };
         if (reported == null && Answers.rulesOut(refusal)) {
-            sessionContext.ruleOut(origin(), subject, tell, unsaved);
+            sessionContext.ruleOut(origin(), subject, refusal, tell, unsaved);
         } else {
-            sessionContext.checkpoints().refuse(origin().sequence(), tell, unsaved);
+            sessionContext.checkpoints().refuse(origin().sequence(), () -> tell.accept(refusal), unsaved);
         }
     }
 }

@@ -8,6 +8,7 @@ import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSession.Checkpoint;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -68,6 +69,8 @@ final class Checkpoints {
     /** Another connection has the session, so nothing more of this one is saved. */
     private boolean displaced;
 
+    private boolean traderHasOtherEngines;
+
     /** {@code nextExpected} is the first of our numbers that the trader has not read, or 0 if it did not say. */
     Checkpoints(
             SessionTasks tasks, SessionSaver saver, FixSession was, long connection, Logon logon, long nextExpected) {
@@ -95,6 +98,11 @@ final class Checkpoints {
                 // seen.
                 refusedEarlier = refusedEarlier.andThrough(logon.sequence());
             }
+        }
+        if (logon.hasCursor()) {
+            // Nor is the gap asked for later, since a cancel in it may have a name that has gone to a new order by
+            // then.
+            confirmed = new Checkpoint(logon.sequence(), confirmed.nextOut(), confirmed.cursor());
         }
         refused = refusedEarlier.copy();
         refusingSaved = logon.reset();
@@ -290,8 +298,14 @@ final class Checkpoints {
         });
     }
 
-    void savedUnlessAmong(List<Long> displacedConnections) {
-        displaced |= displacedConnections.contains(connection);
+    void saved(Front.SavedSessions answer) {
+        displaced |= answer.displaced().contains(connection);
+        traderHasOtherEngines |= answer.notAlone().contains(connection);
+    }
+
+    /** Whether another SenderCompID of the trader's had logged on by the last save. */
+    boolean traderHasOtherEngines() {
+        return traderHasOtherEngines;
     }
 
     /** The session as it stands, to be saved. */

@@ -2,6 +2,7 @@ package io.crossvenue.api.fix;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.session.SessionEpoch;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -18,6 +19,10 @@ final class LogonEpoch {
     LogonEpoch(SessionEpoch first, Consumer<String> superseded) {
         current = first;
         this.superseded = superseded;
+    }
+
+    FixOrigin.SessionLogon logon() {
+        return new FixOrigin.SessionLogon(current.session().senderCompId(), current.logon());
     }
 
     /** Makes a call whose answer must hold against all of the session's earlier calls. */

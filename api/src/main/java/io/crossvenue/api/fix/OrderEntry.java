@@ -54,7 +54,8 @@ final class OrderEntry {
         message = new FixOrigin(
                 origin.resent() ? 0 : token,
                 origin.staleAtMicros(),
-                origin.address().fields());
+                origin.address().fields(),
+                sessionContext.finder().epoch().logon());
         date = sessionContext.dates().next(origin);
         inDoubt = origin.resent();
     }

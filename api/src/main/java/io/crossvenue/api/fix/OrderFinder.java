@@ -43,6 +43,13 @@ record OrderFinder(Front front, Trader trader, LogonEpoch epoch, FirstSentOrders
                                 : failure));
     }
 
+    /** The answer in place of {@code NOT_FOUND}, if the trader may mean a live order by the subject's root. */
+    static Refusal inDoubt(Subject subject, OrderKey root) {
+        return subject.named() instanceof OrderRef.ByKey named && !named.key().equals(root)
+                ? untraceable(named.key())
+                : FirstSentOrders.mayMeanAnOrder(root);
+    }
+
     /** This promises nothing of the name, since a replay could still trace its request to an order. */
     private static Refusal untraceable(OrderKey name) {
         return new Refusal(

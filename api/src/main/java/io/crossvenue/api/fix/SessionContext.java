@@ -8,9 +8,11 @@ import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.api.fix.session.MessageSink;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.front.Front;
 import java.util.function.Consumer;
@@ -42,14 +44,26 @@ record SessionContext(
     }
 
     /** Tells the trader that no order has a request's name, once no replay can make that untrue. See {@link Checkpoints#ruleOut}. */
-    void ruleOut(Origin request, Subject subject, Runnable answer, Runnable unsaved) {
+    void ruleOut(Origin request, Subject subject, Refusal refusal, Consumer<Refusal> answer, Runnable unsaved) {
         long sequence = request.type().equals("H") ? Checkpoints.NO_MESSAGE : request.sequence();
         Runnable tell = () -> {
             replayRefusals.add(request, subject.named());
             replayRefusals.add(request, subject.root());
-            answer.run();
+            answer.accept(
+                    refusal.kind() == Refusal.Kind.NOT_FOUND
+                                    && subject.root() instanceof OrderRef.ByKey root
+                                    && mayBeAnotherEngines(subject, root.key())
+                            ? OrderFinder.inDoubt(subject, root.key())
+                            : refusal);
         };
         checkpoints.ruleOut(sequence, tell, unsaved);
+    }
+
+    /** Another engine may have sent a cancel or a replacement with this name, even about an order that this one sent. */
+    private boolean mayBeAnotherEngines(Subject subject, OrderKey name) {
+        return subject.known() == Subject.Root.UNKNOWN
+                && checkpoints.traderHasOtherEngines()
+                && reportedOrders.anyOpenOn(name.contract());
     }
 
     OrderKey ownKey(ApplicationRequest.Change request) {

@@ -74,11 +74,11 @@ final class SessionSaver {
         apiThread
                 .front()
                 .saveSessions(sessions)
-                .whenComplete((displaced, failure) -> batch.forEach(each -> {
+                .whenComplete((answer, failure) -> batch.forEach(each -> {
                     if (failure != null) {
                         saveSoon(each.getKey());
                     } else {
-                        each.getKey().savedUnlessAmong(displaced);
+                        each.getKey().saved(answer);
                     }
                     each.getValue().forEach(waiting -> waiting.accept(failure == null));
                 }));

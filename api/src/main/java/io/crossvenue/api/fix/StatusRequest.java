@@ -37,7 +37,8 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                                 sessionContext.ruleOut(
                                         request.origin(),
                                         subject,
-                                        () -> notFound(request, refusal),
+                                        refusal,
+                                        why -> notFound(request, why),
                                         () -> notFound(request, Checkpoints.unsaved()));
                             } else {
                                 notFound(request, refusal);

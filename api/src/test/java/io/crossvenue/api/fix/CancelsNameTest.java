@@ -42,6 +42,19 @@ class CancelsNameTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(strings = {"F", "G", "H"})
+    void onceThatRefusalIsReadTheNameMeansOnlyTheCancelledOrder(String type) {
+        alice.send("G", REFUSED_C);
+        alice.take();
+
+        ask(alice, type);
+
+        assertThat(alice.heard(37, 39)).containsExactly("37=K002 39=4");
+        assertThat(cluster.named("a").isFinal()).isFalse();
+        assertThat(size()).isEqualTo(200_00);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"F", "G", "GF", "H"})
     void anAnswerByTheNameStaysTrueWhenAHeldOrderWithItArrives(String types) {
         cluster.holdNextChange();

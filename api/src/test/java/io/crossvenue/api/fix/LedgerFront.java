@@ -529,10 +529,10 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+    public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         return sessionCall(() -> {
             apply(new SessionCommand.SaveSessions(sessions));
-            return ledger.displaced(sessions);
+            return new SavedSessions(ledger.displaced(sessions), ledger.epochs().notAlone(sessions));
         });
     }
 

@@ -207,11 +207,7 @@ final class RandomEngine {
         if (request != null) {
             boolean first = !request.answered;
             promises.heard(request, message);
-            // A cancel of which some router may still hold a copy would end the new order.
-            if (request.probes
-                    && first
-                    && Promises.rulesOut(message)
-                    && !(request.copied && request.type.equals("F"))) {
+            if (request.probes && first && Promises.rulesOut(message)) {
                 send(order(request.name), "");
             }
         }

@@ -17,9 +17,9 @@ class RandomEnginesTest {
     private static final int STEPS = 200;
 
     static LongStream seeds() {
-        // The first four once broke a promise.
+        // The first five once broke a promise.
         return LongStream.concat(
-                LongStream.of(1548, 1984, 4465, 5849), LongStream.rangeClosed(1, Long.getLong("seeds", 100)));
+                LongStream.of(151, 1548, 1984, 4465, 5849), LongStream.rangeClosed(1, Long.getLong("seeds", 100)));
     }
 
     @ParameterizedTest

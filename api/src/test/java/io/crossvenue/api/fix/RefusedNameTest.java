@@ -168,7 +168,12 @@ class RefusedNameTest extends OneOrderFixture {
         alice.send("F", "11=x|41=b|55=RAIN|54=1");
 
         assertThat(alice.heard(35, 37, 39, 380)).endsWith(read ? "35=j 380=1" : "35=8 37=K001 39=4");
+
+        cluster.release();
+        bench.settle();
+
         assertThat(cluster.named("a").isFinal()).isEqualTo(!read);
+        assertThat(cluster.named("b").isFinal()).as("another engine's order").isFalse();
     }
 
     @Test
@@ -239,7 +244,8 @@ class RefusedNameTest extends OneOrderFixture {
         alice.write(held);
         bench.settle();
 
-        assertThat(cluster.named("a").isFinal()).isFalse();
+        assertThat(cluster.all()).hasSize(2).noneMatch(Order::isFinal);
+        assertThat(cluster.named("b").terms().size()).isEqualTo(100_00);
         assertThat(size()).isEqualTo(200_00);
     }
 

@@ -442,6 +442,21 @@ class RequestOrderTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 5})
+    void aHeldReplacementOfAnEarlierLogonUndoesNoLaterOneWhateverItsClockShowed(int aheadSec) {
+        enterAndReplace();
+        alice.clockOffsetSec = aheadSec;
+        String held = RawTrader.frame(alice.body("G", replace("g1", "41=a", 500)));
+        bench.logOn("alice").send("G", replace("g2", "41=g0", 50));
+
+        alice.write(held);
+        bench.pass(1);
+
+        assertThat(size()).isEqualTo(50_00);
+        assertThat(alice.closed).isTrue();
+    }
+
+    @ParameterizedTest
     @CsvSource({"100, 300", "300, 100", "100, 100", "0, 2000", "2000, 2001"})
     void theLaterOfTwoHeldReplacementsFromDifferentSessionsStands(long firstComesMillis, long lastComesMillis) {
         enterAndReplace();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Status;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -54,6 +55,60 @@ class UnknownNameTest extends OneOrderFixture {
         alice.send("F", "11=x|41=a|55=RAIN|54=1");
 
         assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true, ''", "true, false, ''", "false, true, ''", "false, false, ''", "true, false, 97=Y|"})
+    void butItSparesAnOrderThatALaterLogonGaveTheName(boolean heardOfTheOrder, boolean hangsUp, String resent) {
+        RawTrader first = alice;
+        String held = RawTrader.frame(first.body("F", "11=x|41=a|55=RAIN|54=1"));
+        alice = bench.logOn("alice");
+        ask("H", "a");
+        assertThat(alice.heard(39)).containsExactly("39=8");
+        if (!heardOfTheOrder) {
+            cluster.stream.shut();
+        }
+        alice.send("D", resent + "11=a|" + BUY_100);
+
+        cluster.answers.shut();
+        first.write(held);
+        if (hangsUp) {
+            first.hangUp();
+        }
+        cluster.answers.open();
+        cluster.stream.open();
+        bench.pass(1);
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
+        if (!hangsUp) {
+            assertThat(first.heard(35, 11)).contains("35=9 11=x");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"alice-2, 41=a", "alice, 41=a|37=K001"})
+    void itEndsOneThatIsAnotherEnginesOrIsNamedByItsOrderId(String sender, String names) {
+        bench.logOn("alice", sender, "").send("D", "11=a|" + BUY_100);
+
+        alice.send("F", "11=x|" + names + "|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theNameOfAnotherEnginesReplacementDoesNotCallThisEnginesOrderDead(boolean arrived) {
+        enterAndReplace();
+        RawTrader other = secondEngine();
+        if (arrived) {
+            other.send("G", replace("g1", "41=g0", 500).replace("54=1", "54=2"));
+        }
+
+        assertMustNameItsOrder(alice, "g1");
+
+        alice.take();
+        ask("H", "g1");
+        assertThat(alice.heard(39)).as("once that order has ended").containsExactly("39=8");
     }
 
     @Test
@@ -126,8 +181,12 @@ class UnknownNameTest extends OneOrderFixture {
         assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
-    @Test
-    void aReplayDoesNotEnterAnOrderThatWasCalledUnknownAfterACursorSkippedIt() {
+    /** Only an engine that has lost what it had read is asked for the skipped order. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aReplayDoesNotEnterAnOrderThatWasCalledUnknownAfterACursorSkippedIt(boolean lostItsStore) {
+        ask("H", "other");
+        bench.pass(3);
         alice.answersTestRequests = false;
         String sent = alice.time(0);
         long number = alice.nextOut;
@@ -137,11 +196,29 @@ class UnknownNameTest extends OneOrderFixture {
         assertThat(alice.heard(39)).containsExactly("39=8");
         alice.hangUp();
 
-        logOnAgain(LOGON);
+        logOnAgain(lostItsStore ? LOGON + "|789=1" : LOGON);
         replay(number, "D", sent, "11=a|" + BUY_100);
 
-        assertThat(alice.heard(11, 39)).containsExactly("11=a 39=8");
+        assertThat(alice.heard(11, 39)).isEqualTo(lostItsStore ? List.of("11=a 39=8") : List.of());
         assertThat(cluster.all()).isEmpty();
+    }
+
+    @Test
+    void aCancelThatACursorSkippedSparesTheOrderThatWasGivenItsNameInTheSameTick() {
+        alice.tickMillis = 60_000;
+        alice.answersTestRequests = false;
+        String sent = alice.time(0);
+        long number = alice.nextOut++;
+        logOnAgain("98=0|108=30|95=" + alice.cursor.length() + "|96=" + alice.cursor + "|554=alice-key");
+        alice.tickMillis = 60_000;
+        ask("H", "a");
+        alice.send("D", "11=a|" + BUY_100);
+        assertThat(alice.heard(39)).containsExactly("39=8", "39=0");
+
+        logOnAgain(LOGON);
+        replay(number, "F", sent, "11=x|41=a|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").isFinal()).isFalse();
     }
 
     @Test

@@ -266,7 +266,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+    public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         throw new UnsupportedOperationException();
     }
 

@@ -10,6 +10,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The binary forms of what a trader asks for, and of the market that the request met. They are stored. */
 public final class RequestFormat {
@@ -18,6 +19,7 @@ public final class RequestFormat {
     private static final int PAY_FOR_SPEED = 2;
     private static final int REDUCE_ONLY = 4;
     private static final int LEASE = 8;
+    private static final int FIX_LOGON = 16;
 
     private RequestFormat() {}
 
@@ -100,12 +102,18 @@ public final class RequestFormat {
 
     private static void options(ByteWriter out, OrderOptions options) {
         Integer payForSpeed = options.payForSpeed();
+        FixOrigin fix = options.fix();
+        FixOrigin.SessionLogon logon = fix == null ? null : fix.enteredBy();
         out.signed(options.workForMillis()).list(options.venues(), ByteWriter::text);
         out.code((options.postOnly() ? POST_ONLY : 0)
                 | (payForSpeed == null ? 0 : PAY_FOR_SPEED)
                 | (options.reduceOnly() ? REDUCE_ONLY : 0)
-                | (options.lease().isEmpty() ? 0 : LEASE));
-        out.number(options.enterByMicros()).text(options.account()).optional(options.fix(), RequestFormat::origin);
+                | (options.lease().isEmpty() ? 0 : LEASE)
+                | (logon == null ? 0 : FIX_LOGON));
+        if (logon != null) {
+            out.text(logon.senderCompId()).number(logon.number());
+        }
+        out.number(options.enterByMicros()).text(options.account()).optional(fix, RequestFormat::origin);
         if (payForSpeed != null) {
             out.number(payForSpeed);
         }
@@ -119,14 +127,17 @@ public final class RequestFormat {
         List<String> venues = in.list(ByteReader::name);
         int flags = in.code();
         ByteReader.require(
-                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE), "an order's options have an unknown flag");
+                flags <= (POST_ONLY | PAY_FOR_SPEED | REDUCE_ONLY | LEASE | FIX_LOGON),
+                "an order's options have an unknown flag");
+        FixOrigin.SessionLogon logon =
+                (flags & FIX_LOGON) == 0 ? null : new FixOrigin.SessionLogon(in.name(), in.number());
         return new OrderOptions(
                 workForMillis,
                 venues,
                 (flags & POST_ONLY) != 0,
                 in.number(),
                 in.name(),
-                in.optional(RequestFormat::origin),
+                in.optional(from -> origin(from, logon)),
                 (flags & PAY_FOR_SPEED) == 0 ? null : in.intNumber(),
                 (flags & REDUCE_ONLY) != 0,
                 (flags & LEASE) == 0 ? "" : in.name());
@@ -137,9 +148,9 @@ public final class RequestFormat {
         out.list(origin.routing(), (to, field) -> to.number(field.tag()).text(field.value()));
     }
 
-    private static FixOrigin origin(ByteReader in) {
+    private static FixOrigin origin(ByteReader in, FixOrigin.@Nullable SessionLogon logon) {
         return new FixOrigin(
-                in.number(), in.number(), in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())));
+                in.number(), in.number(), in.list(from -> new FixOrigin.Field(from.intNumber(), from.name())), logon);
     }
 
     private static void level(ByteWriter out, Level level) {

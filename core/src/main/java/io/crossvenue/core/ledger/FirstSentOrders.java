@@ -7,7 +7,7 @@ import io.crossvenue.core.order.TokenRange;
 import java.util.Iterator;
 
 /**
- * The orders that one FIX connection sent for the first time, by their tokens. It has seen every request that its engine sent
+ * The orders that one FIX connection sent for the first time, by their tokens. It has seen every request that its own engine sent
  * about those. Any other order may have had a cancel or a replacement that was refused or lost, and whose ClOrdID nobody kept.
  */
 public record FirstSentOrders(long firstToken, long lastToken) {

@@ -1,6 +1,7 @@
 package io.crossvenue.core.order;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an order keeps of the FIX message that entered it. A repeat is another message, so none of this is compared.
@@ -8,8 +9,23 @@ import java.util.List;
  * @param token tells this message from any other with the same ClOrdID; 0 if it was marked as sent before
  * @param staleAtMicros past this time the message can no longer become an order
  * @param routing the header fields that address the order's reports
+ * @param enteredBy the Logon of the connection that it came in on; null up to release 0.4.0
  */
-public record FixOrigin(long token, long staleAtMicros, List<Field> routing) {
+public record FixOrigin(
+        long token,
+        long staleAtMicros,
+        List<Field> routing,
+        @Nullable SessionLogon enteredBy) {
+    /** One Logon of a SenderCompID. The number rises with each. */
+    public record SessionLogon(String senderCompId, long number) {}
+
+    /** Whether the engine entered this order only after it had left the connection of that Logon. */
+    public boolean follows(SessionLogon earlier) {
+        return enteredBy != null
+                && enteredBy.senderCompId().equals(earlier.senderCompId())
+                && enteredBy.number() > earlier.number();
+    }
+
     /** A field, under the tag that it has in a report. */
     public record Field(int tag, String value) {}
 }

@@ -49,6 +49,14 @@ public final class SessionEpochs {
         return true;
     }
 
+    /** The connections of those sessions whose traders have more than one SenderCompID. Only shard 0 hears of them all. */
+    public List<Long> notAlone(List<FixSession> sessions) {
+        return sessions.stream()
+                .filter(session -> of(session.id()).size() > 1)
+                .map(FixSession::connection)
+                .toList();
+    }
+
     private void dropSurplus(Map<String, SessionEpoch> own) {
         List<SessionEpoch> kept = own.values().stream()
                 .filter(epoch -> !epoch.session().senderCompId().equals(DROPPED))

@@ -50,7 +50,7 @@ class TrimmedTest {
 
     @Test
     void randomNumbersAreNotTakenForACounter() {
-        Trimmed trimmed = spend(new SplittableRandom(1).ints(50_000, 0, 1_000_000));
+        Trimmed trimmed = spend(new SplittableRandom(1).ints(100_000, 0, 1_000_000));
 
         assertThat(trimmed.ids()).noneMatch(IdRange::isCounter);
     }

@@ -28,8 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** An epoch gives a FIX request a final answer at once: its order, or that no copy from before that epoch will take effect. */
 class SessionEpochTest {
     private final Routers routers = Routers.trading(1);
-    private final Terms terms = buy(100).with(
-                    OrderOptions.NONE.withFix(new FixOrigin(1, routers.world.wallMicros() + 120_000_000, List.of())));
+    private final Terms terms = buy(100).with(OrderOptions.NONE.withFix(
+            new FixOrigin(1, routers.world.wallMicros() + 120_000_000, List.of(), null)));
     private final SessionEpoch first = logOn("engine");
 
     @Test
@@ -63,6 +63,14 @@ class SessionEpochTest {
         routers.partition(leader);
 
         assertThat(routers.refusal(ruleOut(leader, first, "a"))).isEqualTo(Kind.UNAVAILABLE);
+    }
+
+    @Test
+    void norDoesOneThatHasAnEpochToLog() {
+        Routers.Node leader = routers.leader();
+        routers.partition(leader);
+
+        assertThat(routers.refusal(ruleOut(leader, first.raised(), "a"))).isIn(Kind.OUTCOME_UNKNOWN, Kind.UNAVAILABLE);
     }
 
     @Test
@@ -122,6 +130,20 @@ class SessionEpochTest {
         assertThat(routers.refusal(routers.follower()
                         .send(front -> front.ruleOut(first, key("g"), null, new FirstSentOrders(1, 9)))))
                 .isEqualTo(Kind.CONFLICT);
+    }
+
+    @Test
+    void aSaveTellsAConnectionOnceItsTraderHasAnotherSenderCompId() {
+        FixSession.Id id = new FixSession.Id("ann", "engine");
+        FixSession mine = routers.ask(front -> front.openSession(id, 1, true, front.now()))
+                .was();
+        assertThat(routers.ask(front -> front.saveSessions(List.of(mine))).notAlone())
+                .isEmpty();
+
+        logOn("other");
+
+        assertThat(routers.ask(front -> front.saveSessions(List.of(mine))).notAlone())
+                .containsExactly(mine.connection());
     }
 
     @Test

@@ -79,8 +79,8 @@ public sealed interface Notice {
     /** The call has committed. */
     record Saved(long id) implements Notice {}
 
-    /** Names the connections whose saves were dropped, since others have taken their sessions over */
-    record SessionsSaved(long id, List<Long> displaced) implements Notice {}
+    /** Names the connections whose saves were dropped, since others have taken their sessions over, and those whose traders have other SenderCompIDs too. */
+    record SessionsSaved(long id, List<Long> displaced, List<Long> notAlone) implements Notice {}
 
     /** The merged book. */
     record BookIs(long id, MergedBook book) implements Notice {}

@@ -304,10 +304,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions) {
+    public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         return map(
                 call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
-                Notice.SessionsSaved::displaced);
+                saved -> new SavedSessions(saved.displaced(), saved.notAlone()));
     }
 
     @Override

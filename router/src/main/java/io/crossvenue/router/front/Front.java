@@ -167,8 +167,7 @@ public interface Front {
      */
     CompletableFuture<OpenedSession> openSession(FixSession.Id id, long connection, boolean reset, Timing timing);
 
-    /** Gives the connections whose sessions were not saved, because later Logons have taken them over. */
-    CompletableFuture<List<Long>> saveSessions(List<FixSession> sessions);
+    CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions);
 
     CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
@@ -251,6 +250,14 @@ public interface Front {
 
     /** A FIX session as its last connection left it, and the epoch of the connection that has it now. */
     record OpenedSession(FixSession was, SessionEpoch epoch) {}
+
+    /**
+     * What shard 0 says of the connections whose sessions it was given.
+     *
+     * @param displaced those that were not saved, because later Logons have taken their sessions over
+     * @param notAlone those whose traders have logged on under other SenderCompIDs too
+     */
+    record SavedSessions(List<Long> displaced, List<Long> notAlone) {}
 
     /** What a replica last said of itself. */
     record ReplicaView(int shard, int router, ReplicaStatus status, VenueContact contact) {}

@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,9 @@ public final class ReportedOrders {
     /** By order id: how many answers that will read its state have yet to be sent. */
     private final Map<String, Integer> kept = new HashMap<>();
 
+    /** The ids of the open orders, by contract. */
+    private final Map<String, Set<String>> open = new HashMap<>();
+
     private long calls;
 
     static List<OrderRef> refsOf(Order order) {
@@ -40,6 +44,10 @@ public final class ReportedOrders {
 
     public @Nullable ReportedOrder get(OrderRef ref) {
         return byRef.get(ref);
+    }
+
+    public boolean anyOpenOn(String contract) {
+        return open.containsKey(contract);
     }
 
     /** Whether this session has told of the order, as far as it remembers. */
@@ -85,6 +93,11 @@ public final class ReportedOrders {
         }
         if (order.isFinal()) {
             finished.add(new Finished(order, calls));
+            open.computeIfPresent(
+                    order.key().contract(), (unused, ids) -> ids.remove(order.id()) && ids.isEmpty() ? null : ids);
+        } else {
+            open.computeIfAbsent(order.key().contract(), unused -> new HashSet<>())
+                    .add(order.id());
         }
     }
 

@@ -29,6 +29,9 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
         term.leader.propose(new SessionCommand.SaveSessions(save.sessions()));
         term.tellWhenCommitted(
                 caller,
-                new Notice.SessionsSaved(caller.id(), term.leader.ahead().displaced(save.sessions())));
+                new Notice.SessionsSaved(
+                        caller.id(),
+                        term.leader.ahead().displaced(save.sessions()),
+                        term.leader.ahead().epochs().notAlone(save.sessions())));
     }
 }
