@@ -51,7 +51,7 @@ Neither check can see H2, since both excuse any price at which a child of the de
 | The conversion to hundredths, 345694e7 | 541 hunks of tests. | A script undid the conversion, and 525 were then the same. The other 16 were read, and are right. A bound that was wrongly left unconverted would not show this way. |
 | `everyShardHasStoppedWhenAnAcceptedLossIsAnswered` | Its first form counted children at the venue, and its second only read health. | **Looser.** It now does both. |
 | `ordersThatOnlyTheLeaderKept...` | The others now copy those orders. | Stricter. The old answer is still required when one is down, and both cases count the children. |
-| `TimeChecks`, `CommittedAnswersTest` | A 410 may follow `expireAt`, as well as `enterBy`. | Different by design, and as exact. |
+| `TimeChecks`, `CommittedAnswersTest` | A 410 may follow `expireAt`, as well as `enterBy`. | Different by design, and as exact. Both were then put back, [with the change itself](bugs/expired-submit-repeated-for-ever.md). |
 | `ApiDescription` | The document lets answers gain fields, and the test closes each object again. | As strict. |
 | `OrderStoreContract` | Rows of a new index may outlast their orders. | As strict, since it asserts what that index holds. |
 | `DeskHistoryTest` | It no longer compares the index of symbols field by field. | As strict for a missing or wrong entry, since it asks about every symbol. |

@@ -9,6 +9,7 @@ import io.crossvenue.core.Refusal.Kind;
 public enum RefusalCode {
     INVALID(Kind.INVALID),
     UNKNOWN_CONTRACT(Kind.INVALID),
+    EXPIRED(Kind.INVALID),
     NOT_FOUND(Kind.NOT_FOUND),
 
     CONFLICT(Kind.CONFLICT),

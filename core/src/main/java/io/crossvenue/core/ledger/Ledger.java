@@ -4,6 +4,7 @@ import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.Stray;
@@ -420,7 +421,9 @@ public final class Ledger {
         cancels.checkSubmit(key, terms, atMicros);
         ContractState.requireOpen(desk(), key.contract(), atMicros);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
-        Refusal.require(!terms.expiredAt(atMicros), "expireAt is in the past");
+        if (terms.expiredAt(atMicros)) {
+            throw new Refusal(RefusalCode.EXPIRED, "expireAt is in the past");
+        }
         long number = ++lastNumber;
         put(new Order(
                 submit.tagged() ? ids.of(number, key) : ids.of(number),

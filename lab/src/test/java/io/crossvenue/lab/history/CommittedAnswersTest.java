@@ -127,10 +127,7 @@ class CommittedAnswersTest {
                             .id())
                     .isEqualTo(id);
             assertThat(routers.refusal(leader.send(front -> front.submit(key("new"), terms))))
-                    .isIn(
-                            obstacle == Obstacle.EXPIRY && waitMillis > 20
-                                    ? List.of(Kind.NEVER_ENTERED)
-                                    : List.of(Kind.INVALID, Kind.NOT_ALLOWED));
+                    .isIn(Kind.INVALID, Kind.NOT_ALLOWED);
         }
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_MEMORY)).isOne();
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isOne();

@@ -3,8 +3,11 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderOptions;
@@ -33,14 +36,17 @@ class EnterByTest {
     }
 
     @Test
-    void anExpiredOrderWithNoEnterByGetsItsOrderOrAFinalRefusal() {
+    void anExpiredOrderWithNoEnterByGetsItsOrderOrIsToldToStop() {
         long expireAt = enterWithin(100).options().enterByMicros();
         Terms terms = new Terms(Side.BUY, Outcome.YES, 5_00, 100, TimeInForce.GTD, expireAt);
         String id = routers.result(submit(leader, "entered", terms)).order().id();
 
         routers.runFor(1_000);
 
-        assertThat(refusal("lost on its way", terms)).isEqualTo(Kind.NEVER_ENTERED);
+        assertThatThrownBy(() -> routers.result(submit(leader, "lost on its way", terms)))
+                .cause()
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.code()).isEqualTo(RefusalCode.EXPIRED));
         assertThat(routers.result(submit(leader, "entered", terms)).order().id())
                 .isEqualTo(id);
     }
