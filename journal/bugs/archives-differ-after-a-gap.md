@@ -32,3 +32,6 @@ In one run of the tester's script after the fix, all three routers exported the 
 
 **Tests.** `UnequalGapsTest` and `FinishedOrdersTest.ordersThatOnlyTheLeaderKeptThroughALossDoNotTradeAgainWithoutIt`. That test expected a repeat to be refused as lost, and it now gets the order itself.
 Its first expectation is kept in a second case, where a replica that is down holds the refill back.
+
+**Turns.** An archive at first waited only for lower routers whose gaps ended at least as late as its own. With gaps to orders 15 and 20, two gave themselves up at once.
+Each now waits for every lower router that can be refilled (`archivesWhoseGapsDifferTakeTurnsToo`). `RefillUnderKillsTest` kills any of three or five archives during the copies.
