@@ -76,3 +76,9 @@ The copies are not kept, so each change is given here.
 | `final_refusal_ends_the_doubt` | As [for 0.3.0](changed-checks.md#changed-copies-of-the-testers-scripts). | As strict. |
 | `mass_cancel_starves_no_new_order` | A second process sends the cancels, 200 batches at a time, and repeats those that are refused. All 60,000 must be accepted. | Stricter than 0.3.0's copy, with the same probes and bound. |
 
+The copies of the adapter's case, of the final refusal, and of the cases that use `limit_trader` passed in one run each. Those of the export and the mass cancel were not run.
+
+## The staged cases
+123 of the 159 cases ran at f4290a47, on a machine with three or four times as much work as cores, and 122 passed. They include all 17 of H to L.
+`random_books_get_the_best_split` failed twice, and in the same way on 0.4.0. The cluster's first order has 100 ms to work, and in the run that was kept the venue took 200 ms over its first child.
+These did not run, for lack of time: A11, A13 to A19, most of B, all of F but F11, and G6.
