@@ -6,7 +6,6 @@ import io.crossvenue.outside.record.Micros;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** Deadlines and timestamps, against the client's own clock. A majority of the routers must have the right time. */
 final class TimeChecks {
@@ -79,11 +78,11 @@ final class TimeChecks {
     static void majorityTime(History history, Tally tally) {
         long slack = history.clockSlack;
         for (OrderHistory order : history.orders()) {
+            String enterBy = order.terms.enterBy();
             for (Call call : order.calls) {
                 if (call.status() == 410) {
                     tally.expect(
-                            Stream.of(order.terms.enterBy(), order.terms.expireAt())
-                                    .anyMatch(time -> time != null && call.t() + slack >= Micros.parse(time)),
+                            enterBy != null && call.t() + slack >= Micros.parse(enterBy),
                             "410 before enterBy",
                             order.terms,
                             call);

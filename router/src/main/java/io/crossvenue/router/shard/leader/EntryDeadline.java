@@ -18,9 +18,6 @@ import java.util.function.Supplier;
 public final class EntryDeadline {
     private static final String STOP = ". Stop repeating it, and ask an operator to reconcile";
 
-    /** A later leader's time may be a little behind this one's. */
-    private static final long CLOCKS_APART_MICROS = 250_000;
-
     private final LeaderTerm term;
     private final Archive archive;
     private final long retentionMicros;
@@ -42,7 +39,6 @@ public final class EntryDeadline {
                             + " s ahead, half the time that orders are kept");
         }
         check(terms);
-        requireUnexpired(terms);
         requireSurelyInTime(terms);
         try {
             return submit.get();
@@ -50,24 +46,6 @@ public final class EntryDeadline {
             check(terms);
             throw refusal;
         }
-    }
-
-    /**
-     * An order's expiry bounds its entry too, so its repeats get a final answer without an {@code enterBy}. That rests on a
-     * majority's clocks, like the expiry itself: the log's clock would be carried hours ahead by fast ones. An expiry from
-     * long ago is left to the ledger as bad input, and so is one from FIX, which has its own deadline.
-     */
-    private void requireUnexpired(Terms terms) {
-        long now = term.wallMicros();
-        if (!terms.expiredAt(now - CLOCKS_APART_MICROS)
-                || terms.expiredAt(now - retentionMicros / 2)
-                || terms.options().fix() != null) {
-            return;
-        } else if (term.leader.ahead().history().mayLackOrdersSince(keptSinceMicros())) {
-            throw mayBeMissing();
-        }
-        throw new Refusal(
-                Kind.NEVER_ENTERED, "expireAt is in the past: the order was never entered, and never will be");
     }
 
     /** Such a submit can be neither entered nor told that it never will be. */
@@ -127,14 +105,10 @@ public final class EntryDeadline {
     void requireNoLoss(Terms terms) {
         long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
         if (unnamedMicros != 0 && terms.options().deadlineMicros() <= unnamedMicros + retentionMicros / 2) {
-            throw mayBeMissing();
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "the cluster has lost history, so an order made by this submit may be missing; none can be made now"
+                            + STOP);
         }
-    }
-
-    private static Refusal mayBeMissing() {
-        return new Refusal(
-                Kind.FORGOTTEN,
-                "the cluster has lost history, so an order made by this submit may be missing; none can be made now"
-                        + STOP);
     }
 }
