@@ -4,7 +4,6 @@ import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.WORKING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -22,8 +21,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** A cancel commits before it leaves, so one that only the venue knows of shows that the log has lost history. */
 class CancelLogTest {
@@ -217,27 +214,24 @@ class CancelLogTest {
     }
 
     @Test
-    @ExpectedToFail(value = "An ordinary upgrade looks the same", withExceptions = MultipleFailuresError.class)
-    void andItStopsTheOrdersWithNoUnloggedCancel() {
+    void soAPullJustAfterAnUpgradeStopsOnlyTheOrderWhoseChildItCancelled() {
         List<Long> orders = List.of(shard.restOnA(), shard.restOnA());
         shard.leader.propose(new HistoryCommand.BeginChecks(1));
         confirmCancel();
 
-        assertThat(orders).anyMatch(order -> shard.order(order).stop() != null);
-        assertSoftly(promise ->
-                promise.assertThat(orders).allMatch(order -> shard.order(order).stop() != null));
+        assertThat(orders)
+                .filteredOn(order -> shard.order(order).stop() != null)
+                .hasSize(1);
     }
 
     @Test
-    @ExpectedToFail(value = "The log's own cancel explains the pull's", withExceptions = MultipleFailuresError.class)
-    void aPullEndsAnOrderWhoseChildWasAlreadyBeingRecalled() {
+    void aPullGoesUnnoticedIfItsOnlyChildWasAlreadyBeingRecalled() {
         long order = shard.restOnA();
         shard.amend(order, new Amendment("r1", 0, 5_000));
         confirmCancel();
         shard.waitMillis(2_000);
 
-        assertSoftly(
-                promise -> promise.assertThat(shard.order(order).children()).hasSize(1));
+        assertThat(shard.order(order).children()).hasSize(2);
     }
 
     @Test
