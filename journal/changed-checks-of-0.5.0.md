@@ -33,6 +33,11 @@ Neither check can see H2, since both excuse any price at which a child of the de
 
 `PriceCheckTest` has a case for each hole that was closed.
 
+### The looser check hid a miss: campaign seed 397
+With the mends, `CampaignTest` fails at a88936f0 on this seed alone, and the check is right. An `ioc` buy of 344 sent 251 to cedar, and kept 93 unsent while an earlier order's children for cedar's cheaper size were being lost.
+Birch offered 105 or more within its limit throughout. After 77 ms a later order took all of that, and the first ended short. So the wait cost the order what it could have had.
+This is from the records. The likely cause is that a wait for size in doubt keeps no claim on its fallback. The reviewer did not fix it.
+
 ## The simulator
 
 | Check | What had changed | Verdict |
@@ -79,6 +84,6 @@ The copies are not kept, so each change is given here.
 The copies of the adapter's case, of the final refusal, and of the cases that use `limit_trader` passed in one run each. Those of the export and the mass cancel were not run.
 
 ## The staged cases
-123 of the 159 cases ran at f4290a47, on a machine with three or four times as much work as cores, and 122 passed. They include all 17 of H to L.
-`random_books_get_the_best_split` failed twice, and in the same way on 0.4.0. The cluster's first order has 100 ms to work, and in the run that was kept the venue took 200 ms over its first child.
+123 of the 159 cases ran at f4290a47, on a machine with three or four times as much work as cores, and 122 passed at once. They include all 17 of H to L.
+`random_books_get_the_best_split` failed twice, and in the same way on 0.4.0, and passed in a third run when the load had fallen. The cluster's first order has 100 ms to work, and in the run that was kept the venue took 200 ms over its first child.
 These did not run, for lack of time: A11, A13 to A19, most of B, all of F but F11, and G6.
