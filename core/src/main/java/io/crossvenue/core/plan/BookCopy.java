@@ -46,27 +46,24 @@ public final class BookCopy {
         }
     }
 
-    public MergedBook merged(Outcome outcome) {
+    public MergedBook merged(Outcome outcome, TakingLimits limits) {
         return new MergedBook(
-                levels(outcome, Side.SELL),
-                levels(outcome, Side.BUY),
+                levels(outcome, Side.SELL, limits),
+                levels(outcome, Side.BUY, limits),
                 venues.stream().map(OnVenue::state).toList());
     }
 
     /** The levels that a taker on this side would meet, best net price first. */
-    private List<MergedBook.Row> levels(Outcome outcome, Side taker) {
+    private List<MergedBook.Row> levels(Outcome outcome, Side taker, TakingLimits limits) {
         List<MergedBook.Row> levels = new ArrayList<>();
         for (OnVenue venue : venues) {
             Half half = outcome.side(taker, Outcome.YES) == Side.BUY ? venue.asks : venue.bids;
             Ladder ladder = half.ladder;
+            TakingLimits.OfLevel limit = limits.on(venue.book, venue.rules, outcome, taker);
             for (int rank = 0; rank < ladder.depth(); rank++) {
                 Level level =
                         Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));
-                levels.add(new MergedBook.Row(
-                        level,
-                        half.own[rank],
-                        TakingLimit.of(
-                                venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank))));
+                levels.add(new MergedBook.Row(level, half.own[rank], limit.of(ladder.price(rank), ladder.size(rank))));
             }
         }
         levels.sort(Comparator.comparingLong(row -> taker.cost(row.level().netMicros())));

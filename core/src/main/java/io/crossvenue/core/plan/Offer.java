@@ -76,7 +76,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
                     - (oneChild ? total : 0);
             long size =
                     Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
-            if (!worthTaking(room, size)) {
+            if (room < leastRoom(size)) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -88,9 +88,9 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }
 
-    /** Whether a level of this size is taken by children that may each have no more than this room. */
-    static boolean worthTaking(long room, long size) {
-        return room > 0 && (room >= BITE_MIN || room * SMALL_BITES_MAX >= size);
+    /** A level of this size is taken only if each child may have at least this much of it. */
+    static long leastRoom(long size) {
+        return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, SMALL_BITES_MAX)));
     }
 
     /** A level as a taker of this outcome on this side sees it. */

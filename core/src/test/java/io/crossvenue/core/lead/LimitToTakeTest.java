@@ -14,6 +14,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
+import io.crossvenue.core.plan.TakingLimits;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,24 @@ class LimitToTakeTest {
     }
 
     @Test
+    void aLimitDoesNotDependOnWhichBooksWereReadBefore() {
+        Random random = new Random(2);
+        FeeSchedule[] fees = {
+            Fees.KALSHI, Fees.quadratic(70_000, Rounding.DOWN), Fees.quadratic(20_000, Rounding.HALF_UP)
+        };
+        TakingLimits used = new TakingLimits();
+        for (int round = 0; round < 600; round++) {
+            TestShard shard = new TestShard(
+                    new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.any(random, fees)),
+                    Fees.any(random, Outcome.values()));
+            Outcome outcome = Fees.any(random, Outcome.values());
+            shard.a.shows(random.nextBoolean(), 100 * (48 + random.nextInt(5)), 1 + random.nextInt(600));
+
+            assertThat(book(shard, outcome, used)).as("round %d", round).isEqualTo(book(shard, outcome));
+        }
+    }
+
+    @Test
     void aLevelThatCostsOverADollarWithItsFeeHasNone() {
         FeeSchedule flat = new FeeSchedule(new FeeRates(0, 0, 20_000), FeeRates.FREE, 10_000, Rounding.UP);
         TestShard shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, flat), Outcome.YES);
@@ -50,8 +69,12 @@ class LimitToTakeTest {
     }
 
     private static MergedBook book(TestShard shard, Outcome outcome) {
+        return book(shard, outcome, new TakingLimits());
+    }
+
+    private static MergedBook book(TestShard shard, Outcome outcome, TakingLimits limits) {
         long now = shard.time.wallMicros();
         return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
-                .merged(outcome);
+                .merged(outcome, limits);
     }
 }

@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.plan.TakingLimits;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
@@ -30,6 +31,7 @@ public final class ReplicaReads {
     private final Host host;
     private final CommittedLedger committed;
     private final Function<String, BookCopy> books;
+    private final TakingLimits takingLimits = new TakingLimits();
     private final Executor sliced;
     private final ArchiveReader archive;
     private final StreamFollowers followers = new StreamFollowers();
@@ -127,7 +129,7 @@ public final class ReplicaReads {
     private void answer(Caller caller, Call query) {
         if (query instanceof Call.ShowBook show) {
             BookCopy copy = books.apply(show.contract());
-            caller.tellLazily(() -> new Notice.BookIs(caller.id(), copy.merged(show.outcome())));
+            caller.tellLazily(() -> new Notice.BookIs(caller.id(), copy.merged(show.outcome(), takingLimits)));
         } else if (query instanceof Call.Get get) {
             lists.get(caller, get);
         } else if (query instanceof Call.Newest newest) {
