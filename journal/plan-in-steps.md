@@ -53,15 +53,28 @@ Three patterns failed `price-passed-over` although the router had no better choi
 
 Excusing every child that was out too late would have hidden the bug of seed 5503. So an order that ends short is excused only for its first child on a venue, or one that took longer than the venue's stated round trip.
 
+## An earlier order that lost its turn
+In seed 8301 of `sick-venue`, an order held 941 on alder while it waited for a doubt. A later order's child then fell short there, which showed that the held size had gone.
+The later order was planned at once, and claimed all the dearer size. The earlier one looked 0.3 ms afterwards, found nothing, and ended unfilled.
+
+Now a child that falls short has the earlier orders that hold size on its book planned first (`WaitingHolders`). That costs each of them at most one plan for each such child.
+We did not build the wider rule, that every earlier order which waits is planned before any later one takes. In a burst its work would grow with the square of the orders.
+
 ## What is still open
-Of 36 fresh simulated seeds of `sick-venue`, `price-run` and `price-run` with `orders.workForMs=400`, run during the last fixes, three still fail `price-passed-over`.
-They had one router, 20 traders and 20,000 updates a second, and `sick-venue` had 5 s of warm-up.
+**A lost turn.** If the held size leaves the feed instead, a later order can still take the next best size before the earlier one's next look, which is usually within 3 ms.
+`SharedLevelTest` has a marked test. One queue for each side of a contract, served oldest first, would close the gap.
 
-| Run | What the records show |
+**Holds that the audit cannot see.** The rules let an earlier order hold size while it waits, and then not take it. No venue's record shows a hold, so the audit reports the later order as `price-passed-over`.
+There is no marked test, since the router keeps its rules, and the audit would need a record of the holds.
+
+Before `WaitingHolders`, three of 36 fresh simulated seeds of `sick-venue`, `price-run` and `price-run` with `orders.workForMs=400` failed that check.
+They had one router, 20 traders and 20,000 updates a second, and `sick-venue` had 5 s of warm-up. We ran those three again with every plan printed.
+
+| Run | What the plans show |
 |---|---|
-| `price-run` with 400 ms, seeds 8208 and 8303 | One order in each lost about 12 cents, while earlier orders for the same side were open. |
-| `sick-venue`, seed 8301 | Nine findings. In one that was read, birch took no children for 3.5 s while earlier orders were open, and a later one went elsewhere. In another, an order ended unfilled after 23 ms, with no earlier `ioc` order open. |
+| `price-run` with 400 ms, seed 8303 | An earlier `gtd` order held dogwood's size for 400 ms as its fallback, and then filled on elm. The later order went to cedar, for 11 cents less. |
+| `sick-venue`, seed 8301 | Of five orders traced, one lost its turn as above. Four passed over size on birch, which was busy, while earlier orders held size at that price. The report names no other order. |
+| `price-run` with 400 ms, seed 8208 | It had failed on an older build, and now took another course and passed. Its finding was not traced. |
 
-We think that most are size which an earlier order held while it waited, and then did not take. The rules allow that, but no venue's record shows a hold, so nothing excuses it. None was traced in the router.
-The unfilled order is probably a bug of ours. While it waited, a later order's child missed the best price, and that order was planned at once and claimed all the dearer size.
-The earlier order was planned only at its next look, and found nothing left. One queue for each side of a contract, served oldest first, would prevent that.
+With `WaitingHolders` all three pass, and so do six fresh seeds: 8401 to 8403 of `price-run` with 400 ms, and 8404 to 8406 of `sick-venue`.
+That proves little, since any change of plans gives a seed another course, and nothing was done about the holds.

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -149,6 +150,42 @@ class SharedLevelTest {
 
         assertThat(pricesOf(earlier)).containsExactly(5_000, 5_100);
         assertThat(pricesOf(later)).containsExactly(5_200);
+    }
+
+    @Test
+    void anOrderWhoseHeldSizeALaterChildFoundGoneChoosesAgainFirst() {
+        long earlier = waitWithAFallbackOnB(200);
+        long later = shard.submit(terms(Side.BUY, 200, 5_200, TimeInForce.IOC));
+        assertThat(pricesOf(later)).containsExactly(5_100);
+
+        shard.b.reports(ChildState.CANCELLED, 0);
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.waitMillis(10);
+
+        assertThat(pricesOf(earlier)).containsExactly(5_200);
+        assertThat(pricesOf(later)).containsExactly(5_100);
+    }
+
+    @Test
+    @ExpectedToFail(value = "A new order is planned before the next look", withExceptions = AssertionError.class)
+    void soDoesOneWhoseHeldSizeLeftTheFeed() {
+        long earlier = waitWithAFallbackOnB(100);
+
+        shard.b.asks(5_100, 0);
+        shard.submit(terms(Side.BUY, 200, 5_200, TimeInForce.IOC));
+        shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.waitMillis(10);
+
+        assertThat(pricesOf(earlier)).containsExactly(5_200);
+    }
+
+    /** Returns an order of 100 that waits for another's claim on A, and holds 100 of what B shows at 0.51. */
+    private long waitWithAFallbackOnB(long shown) {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, shown);
+        shard.b.asks(5_200, 100);
+        shard.buy(TimeInForce.IOC);
+        return shard.buy(TimeInForce.IOC);
     }
 
     @Test

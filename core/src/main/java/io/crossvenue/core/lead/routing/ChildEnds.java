@@ -30,6 +30,7 @@ public final class ChildEnds {
     private final ReservedPrices reserved;
     private final SteppingAside aside;
     private final ChildEffects effects;
+    private final WaitingHolders holders;
     private final Time time;
 
     ChildEnds(
@@ -40,6 +41,7 @@ public final class ChildEnds {
             ReservedPrices reserved,
             SteppingAside aside,
             ChildEffects effects,
+            WaitingHolders holders,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -48,6 +50,7 @@ public final class ChildEnds {
         this.reserved = reserved;
         this.aside = aside;
         this.effects = effects;
+        this.holders = holders;
         this.time = time;
     }
 
@@ -57,6 +60,10 @@ public final class ChildEnds {
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order.key().contract(), child.venue());
+            Book book = child.state() == ChildState.CANCELLED ? liquidity.bookOf(order, child) : null;
+            if (book != null) {
+                holders.childFellShort(number, book);
+            }
         }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
         if (ChildEffects.stoppedAtOwn(child)) {

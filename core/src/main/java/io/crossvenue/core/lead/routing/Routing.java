@@ -49,6 +49,7 @@ public final class Routing implements Decisions.Decider {
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
+    private final WaitingHolders holders = new WaitingHolders();
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -76,7 +77,7 @@ public final class Routing implements Decisions.Decider {
         allowance = new ChildAllowance(proposals, tactics, events);
         ChildPlanner splitter = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
-        waits = new Waits(liquidity, scheduler, reserved, time, events);
+        waits = new Waits(liquidity, scheduler, reserved, holders, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
         Offers offers = new Offers(liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
@@ -94,7 +95,7 @@ public final class Routing implements Decisions.Decider {
                 events);
         planner = new OrderPlanner(
                 proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
-        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, holders, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -106,7 +107,7 @@ public final class Routing implements Decisions.Decider {
     public void arrive(long number, Colleagues.Choice surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         work.arrival = surveyed;
-        decide(number);
+        decideAlone(number);
         work.arrival = null;
     }
 
@@ -144,6 +145,11 @@ public final class Routing implements Decisions.Decider {
 
     @Override
     public void decide(long number) {
+        holders.serveBefore(number, this::decideAlone);
+        decideAlone(number);
+    }
+
+    private void decideAlone(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
         if (order == null) {
             return;

@@ -27,6 +27,7 @@ final class Waits {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final ReservedPrices reserved;
+    private final WaitingHolders holders;
     private final Time time;
     private final Consumer<RoutingEvent> events;
     private boolean lookIsDue;
@@ -35,11 +36,13 @@ final class Waits {
             Liquidity liquidity,
             OrderScheduler scheduler,
             ReservedPrices reserved,
+            WaitingHolders holders,
             Time time,
             Consumer<RoutingEvent> events) {
         this.liquidity = liquidity;
         this.scheduler = scheduler;
         this.reserved = reserved;
+        this.holders = holders;
         this.time = time;
         this.events = events;
     }
@@ -58,6 +61,7 @@ final class Waits {
         if (waiting.sinceNs != OrderWork.NEVER) {
             liquidity.own(order.key().contract()).release(owner(order));
             liquidity.queues.leaveAll(order.number());
+            holders.released(order.number());
         }
         waiting.inVain.removeIf(way -> way.children().isEmpty());
         waiting.blocked.removeIf(way -> {
@@ -150,7 +154,10 @@ final class Waits {
                 return false;
             }
         }
-        wait.held().forEach(leg -> liquidity.own(leg.book()).yieldToEarlier(owner(order), order.number()));
+        for (Offer leg : wait.held()) {
+            liquidity.own(leg.book()).yieldToEarlier(owner(order), order.number());
+            holders.holds(order.number(), leg);
+        }
         lookSoon(order, work, wait.forNs());
         return true;
     }
