@@ -36,7 +36,7 @@ Neither check can see H2, since both excuse any price at which a child of the de
 ### The looser check hid a miss: campaign seed 397
 With the mends, `CampaignTest` fails at a88936f0 on this seed alone, and the check is right. An `ioc` buy of 344 sent 251 to cedar, and kept 93 unsent while an earlier order's children for cedar's cheaper size were being lost.
 Birch offered 105 or more within its limit throughout. After 77 ms a later order took all of that, and the first ended short. So the wait cost the order what it could have had.
-This is from the records. The likely cause is that a wait for size in doubt keeps no claim on its fallback. The reviewer did not fix it.
+[Letting the earlier order choose first](plan-in-steps.md#an-earlier-order-that-lost-its-turn) mended it: the same order now takes its 93 on birch after 77 ms, and `CampaignTest` passes at 20ba130e.
 
 ## The simulator
 
