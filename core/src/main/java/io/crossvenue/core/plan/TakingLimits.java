@@ -9,15 +9,15 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tightest limit at which an order takes a level. A net price is no such limit, since the planner must allow for
  * the worst rounding of the fee. The search is costly and every read of a book needs it for each level, so its results are
- * kept. Any thread may ask.
+ * kept. It serves one thread at a time.
  */
 public final class TakingLimits {
     /** With more, all are forgotten. A venue's contracts usually share their rules, and so their two tables. */
@@ -26,7 +26,7 @@ public final class TakingLimits {
     private static final short UNKNOWN = 0;
     private static final short NONE = -1;
 
-    private final Map<Key, Table> tables = new ConcurrentHashMap<>();
+    private final Map<Key, Table> tables = new HashMap<>();
 
     /** @param taker in the outcome that the venue lists */
     private record Key(ListingRules rules, Side taker) {}
@@ -51,7 +51,7 @@ public final class TakingLimits {
         };
     }
 
-    /** All prices here are the venue's own. Threads that race on a cell at worst repeat a search, so there is no lock. */
+    /** All prices here are the venue's own. */
     private static final class Table {
         private final ListingRules rules;
         private final Side taker;

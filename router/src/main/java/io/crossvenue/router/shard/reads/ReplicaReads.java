@@ -4,7 +4,9 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.TakingLimits;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -15,9 +17,12 @@ import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -31,12 +36,14 @@ public final class ReplicaReads {
     private final Host host;
     private final CommittedLedger committed;
     private final Function<String, BookCopy> books;
-    private final TakingLimits takingLimits = new TakingLimits();
     private final Executor sliced;
     private final ArchiveReader archive;
     private final StreamFollowers followers = new StreamFollowers();
     private final OrderLists lists;
     private final Set<Caller> early = new LinkedHashSet<>();
+    /** Books are merged on the fronts' threads too, so each merge borrows one. There are no more than such threads. */
+    private final Deque<TakingLimits> spareLimits = new ConcurrentLinkedDeque<>();
+
     private long publishedVersion;
 
     /** @param sliced runs a task when the loop has time for it */
@@ -129,7 +136,7 @@ public final class ReplicaReads {
     private void answer(Caller caller, Call query) {
         if (query instanceof Call.ShowBook show) {
             BookCopy copy = books.apply(show.contract());
-            caller.tellLazily(() -> new Notice.BookIs(caller.id(), copy.merged(show.outcome(), takingLimits)));
+            caller.tellLazily(() -> new Notice.BookIs(caller.id(), merge(copy, show.outcome())));
         } else if (query instanceof Call.Get get) {
             lists.get(caller, get);
         } else if (query instanceof Call.Newest newest) {
@@ -139,6 +146,13 @@ public final class ReplicaReads {
         } else {
             lists.follow(caller, (Call.Follow) query);
         }
+    }
+
+    private MergedBook merge(BookCopy copy, Outcome outcome) {
+        TakingLimits limits = Objects.requireNonNullElseGet(spareLimits.poll(), TakingLimits::new);
+        MergedBook merged = copy.merged(outcome, limits);
+        spareLimits.push(limits);
+        return merged;
     }
 
     private <T> void readArchive(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
