@@ -21,6 +21,9 @@ final class QueuePlaces {
     /** From each number on, the least that other firms have shown since that child joined. The values rise. */
     private final NavigableMap<Long, Long> leastShown = new TreeMap<>(Map.of(UNSEEN.number, Long.MAX_VALUE));
 
+    /** The last of those values. Most changes of a level stay above it, and so need not touch the map. */
+    private long leastSinceNewest = Long.MAX_VALUE;
+
     private long joined;
     private long othersSize;
     /** The sum of all the falls in other firms' size. */
@@ -34,8 +37,9 @@ final class QueuePlaces {
         if (others > 0) {
             places.put(childId, new Place(++joined, left + others));
         }
-        if (leastShown.lastEntry().getValue() < others) {
+        if (leastSinceNewest < others) {
             leastShown.put(leastShown.size() < BOUNDS_MAX ? joined : leastShown.lastKey(), others);
+            leastSinceNewest = others;
         }
     }
 
@@ -56,13 +60,15 @@ final class QueuePlaces {
     void othersShow(long others) {
         left += Math.max(0, othersSize - others);
         othersSize = others;
-        long first = -1;
-        while (!leastShown.isEmpty() && leastShown.lastEntry().getValue() >= others) {
+        if (others >= leastSinceNewest) {
+            return;
+        }
+        long first;
+        do {
             first = leastShown.pollLastEntry().getKey();
-        }
-        if (first >= 0) {
-            leastShown.put(first, others);
-        }
+        } while (!leastShown.isEmpty() && leastShown.lastEntry().getValue() >= others);
+        leastShown.put(first, others);
+        leastSinceNewest = others;
     }
 
     /** Of the size that other firms now show, the most that can be behind the child. */
