@@ -33,6 +33,9 @@ export function timeMistake(timeInForce, life, workFor) {
   return timeInForce !== "ioc" || !workFor.trim() || parseDuration(workFor) <= WORK_FOR_MS_MAX ? "" : WORK_RULE;
 }
 
+/** Whether a figure's field holds more than a figure with a stray letter at its end. @param {string} text */
+export const holdsAName = (text) => /^\p{L}|\p{L}./u.test(text.trim());
+
 /** Whole contracts, with or without thousands separators; else 0. @param {string} text */
 export const parseSize = (text) => (SIZE.test(text.trim()) ? Number(text.replaceAll(",", "")) : 0);
 

@@ -5,7 +5,8 @@ import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { button, byId, fill, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
-import { focusKeys } from "../ui/keyboard.js";
+import { focusKeys, stopKeyboard } from "../ui/keyboard.js";
+import { holdsAName } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
@@ -68,6 +69,11 @@ export function startSubmission(trader, ticket, orders, listener) {
 
   /** An order that cannot leave now must not leave later, so the person learns why. */
   function onEnter() {
+    // After an order the focus is in the size, so that is where a search lands if its slash was missed.
+    if (["size", "limit"].some((name) => holdsAName(ticket.value(name)))) {
+      stopKeyboard("A name was typed in the ticket, and not in the search", true);
+      return false;
+    }
     const unaimed = ticket.aimedAt ? "" : "Begin an order with B or S, or type its size.";
     const closed = ticket.contract.name ? "" : "No contract is open.";
     const why = unconfirmed ? "The order before it has no answer yet." : closed || unaimed;

@@ -57,6 +57,17 @@ class LostKeyTest extends ConsoleFixture {
     }
 
     @Test
+    void aNameWithoutItsSlashIsNoSlipInAFigure() {
+        openContract(0, key, "C7");
+        // A sent order leaves the focus in the size, and an abandoned one may leave it in the limit.
+        for (String before : List.of("", ".", "100", "100" + TAB + "0.45")) {
+            reopenWithAReadyTicket("C7");
+            browser.press(before, "C12", ENTER, "b100", TAB, "0.55", ENTER);
+            assertStoppedWith(0);
+        }
+    }
+
+    @Test
     void aDoubledEnterInAnAmendmentDoesNotSendAReadyTicket() {
         openContract(0, key, "C2");
         restBuy();
