@@ -60,6 +60,28 @@ A refused size or limit is no lost key. The field is selected, so the keys of a 
 
 A click that misses a part of the ticket still closes the contract, since a missed *Sell* would leave a buy. The share of refused clicks has not been measured again.
 
+## What a review of that found
+
+A model-run reviewer, which wrote none of the above, typed at a real cluster in Chromium. Four ways to an order that was not meant are now closed, each with a test in `LostKeyTest`.
+
+| Keys | What was sent | Now |
+|---|---|---|
+| After an order, `C12` and Enter without the slash, then the next order | It traded the old contract. The name had landed in the size, and counted as a slip. | A name entered as the size or limit closes the contract. So does a typo inside a figure, such as `5o0`. |
+| After an order, `5000`, Enter, `1`, Enter | 5,000 at any price, since the first Enter had moved the focus to the empty limit | Any price needs a second Enter if a refusal put the focus there. |
+| `b9000`, Tab, `1`, Enter, which is over a limit, then `b5001`, Enter | 5,001 at any price, since a refusal gave the limit back | A refusal gives back no limit of any price. |
+| A second order while the first has no answer, then Esc and an amendment | The first order was amended, since its answer selected it. | That answer selects nothing. |
+
+[Other ways remain](bugs/blind-keys-in-the-console.md).
+
+The reviewer also compared the edited tests with what they were.
+
+| Test | Verdict |
+|---|---|
+| `ConsoleTest`, `LaptopTest`, `WhatIsSeenIsSentTest` | As strict. They type again what the ticket no longer keeps. |
+| `KeysWhileOrdersFillTest` | As strict. It puts the limit back, so a stray Enter could still send, and it also compares the time in force on the button. |
+| `MovedTargetTest` | As strict about orders. A moved price no longer has to stop the keyboard, but must empty a limit that was there. |
+| `LostKeyTest` | Looser. Three sequences left its list of lost keys, and digits after a refused amendment now amend, both by design. But its closing check first types `b`, which closes the contract after any stop, so nothing in it showed that a key which chooses closes at once. A new test does. |
+
 ## Signing out
 
 Each router's address has its own session storage, and a page cannot clear another's. Visiting every address at sign-out

@@ -7,7 +7,7 @@ import { button, byId, fill, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
 import { focusKeys, stopKeyboard } from "../ui/keyboard.js";
 import { holdsAName } from "./figures.js";
-import { optionsText, termsText } from "./words.js";
+import { isAnyPrice, optionsText, termsText } from "./words.js";
 
 /** @typedef {import("../net/types.js").OrderRequest} OrderRequest */
 
@@ -23,6 +23,10 @@ export function startSubmission(trader, ticket, orders, listener) {
   /** @type {OrderRequest | null} */
   let unconfirmed = null;
   let editsWhenSent = -1;
+  /** Whether a refusal put the focus where it is, which the typist may not have seen. */
+  let retyping = false;
+  /** Whether the typist may take a later order, which was not sent, for the last one. */
+  let overtaken = false;
 
   /** @param {OrderRequest | null} request */
   function setUnconfirmed(request) {
@@ -38,19 +42,22 @@ export function startSubmission(trader, ticket, orders, listener) {
     setUnconfirmed(request);
     report(request, "good", "Sending…");
     listener.onEntered();
+    overtaken = false;
     try {
       const { body: order } = await deliver("POST", "/v1/orders", request, { inDoubt, onRepeat });
       setUnconfirmed(null);
       orders.merge(order);
       report(request, "good", `Accepted as order ${order.orderId}.`);
-      listener.onAccepted(order.orderId);
+      if (!overtaken) listener.onAccepted(order.orderId);
     } catch (caught) {
       const error = /** @type {import("../net/api.js").ApiError} */ (caught);
       if (error.unknown) return askWhatNext(request, `${capitalised(error.message)}.`);
       setUnconfirmed(null);
       // The id comes back too: should an earlier attempt turn up after all, sending again cannot make a second order.
+      // Any price does not, since the next size that is typed may be another order's.
+      const limit = isAnyPrice(request.limit) ? "" : request.limit;
       if (ticket.edits === editsWhenSent)
-        ticket.set({ size: String(request.size), limit: request.limit, clientOrderId: request.clientOrderId });
+        ticket.set({ size: String(request.size), limit, clientOrderId: request.clientOrderId });
       if (error.neverEntered)
         return report(request, "bad", "Never entered: it reached no leader in time, and cannot trade.");
       report(request, "bad", `Refused: ${error.message}.`);
@@ -80,12 +87,14 @@ export function startSubmission(trader, ticket, orders, listener) {
     const lack = ticket.lack();
     if (why) {
       say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${why}`);
+      overtaken ||= ticket.value("size") !== "";
     } else if (lack) {
       say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${lack.rule}`);
       ticket.retype(lack.field);
+      retyping = lack.field === "limit";
       listener.onEntered();
-    } else if (document.activeElement?.matches("input:not(.figure)")) {
-      // These fields take any keys, so the ones before this Enter may have been meant for another order.
+    } else if (document.activeElement?.matches("input:not(.figure)") || (retyping && isAnyPrice(ticket.limit()))) {
+      // The keys before this Enter may have been meant for another order: these fields take any, and a 1 may be a size.
       byId("send").focus();
       say(byId("ticket-problem"), "Not sent yet. Read the button, and press Enter again.");
     } else {
@@ -116,6 +125,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     event.preventDefault();
     sendTicket();
   });
+  ticket.form.addEventListener("focusout", () => (retyping = false));
   ticket.form.addEventListener("input", () => say(byId("ticket-problem"), ""));
 
   const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");

@@ -68,6 +68,49 @@ class LostKeyTest extends ConsoleFixture {
     }
 
     @Test
+    void aLostKeyThatChoosesClosesTheContractBeforeEscLiftsTheStop() {
+        openContract(0, key, "C5");
+        for (String lost : List.of(ESCAPE + "?n", ESCAPE + "/C5" + ENTER + ARROW_UP, "C12" + ENTER)) {
+            reopenWithAReadyTicket("C5");
+            browser.press(lost, ESCAPE, "b9", TAB, "0.55", ENTER);
+            assertStoppedWith(0);
+        }
+    }
+
+    @Test
+    void sizesThatAreTypedBlindDoNotTradeAtAnyPrice() {
+        operate("PATCH", "/v1/admin/traders/T" + trader + "/limits", Map.of("orderSize", 500));
+        openContract(0, key, "C8");
+        browser.press("b900", TAB, "1", ENTER);
+        browser.sees("#ticket-result", "Refused");
+
+        browser.press("b400", ENTER);
+        browser.sees("#ticket-problem", "Not sent. Limit is");
+        browser.press("1", ENTER);
+        browser.sees("#ticket-problem", "Not sent yet");
+        assertThat(savedOrders(trader)).isEmpty();
+
+        browser.press(ENTER);
+        browser.sees("#ticket-result", "Buy 400 YES of C8, limit 1 (any price)", "Accepted");
+    }
+
+    @Test
+    void anAmendmentOfAnOrderThatWasNotSentDoesNotChangeTheOneBeforeIt() {
+        openContract(0, key, "C9");
+        browser.hold("POST /v1/orders");
+        restBuy();
+        browser.press("s20", TAB, "0.70", ENTER);
+        browser.sees("#ticket-problem", "has no answer yet");
+        browser.release();
+        browser.sees("#ticket-result", "Accepted");
+
+        browser.press(ESCAPE, "a", TAB, "0.65", ENTER);
+
+        assertStoppedWith(1);
+        assertThat(savedOrders(trader).at("/0/limit").asText()).isEqualTo("0.45");
+    }
+
+    @Test
     void aDoubledEnterInAnAmendmentDoesNotSendAReadyTicket() {
         openContract(0, key, "C2");
         restBuy();
