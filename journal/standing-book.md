@@ -62,3 +62,71 @@ and no gap over 87 ms. Its median read took 35 s, so the target is still missed.
 - A desk, trader or contract kill switch stops all its orders in one command. Slices need a new command, because old entries must replay as they did.
 - These still visit every open order or child in one turn: a snapshot, a venue's disconnection, the first part of its logon, and the check before a contract is saved.
 - A walk's step is bounded, but an order's own children and fills are still summed at each change to it.
+
+## What 0.5.0 added
+```sh
+./crossvenue run scenarios/standing-book.yaml --out D --set durationSec=40 --seed 810811
+```
+
+On a quiet 32-core machine this got worse between 0.4.0 and 4826be20, and used 11% more CPU. `desk-peak.yaml` got no slower.
+
+| seeds 810811, 810812 and 810813 | 0.4.0 | 4826be20 |
+|---|--:|--:|
+| p50 to a venue, ms | 11, 39, 17 | 121, 87, 45 |
+| p99 to done, ms | 1,756, 4,698, 2,228 | 4,652, 5,062, 2,549 |
+| Refused | 0, 0, 0 | 17, 17, 0 |
+
+**Those runs have not been repeated since the changes below.** The profiles are single runs of seed 810811 with every process on nine cores, which is
+too few for this scenario. They count the flight recorder's Java samples over 55 s of traffic, so a share of 1% of the leader's thread is about 20 samples.
+
+### The cause was a read, and mostly not on the leader
+The guess was that new work had filled the leader's shard thread. The largest cost was `limitToTake` (f2b38c01), which nobody had suspected. Each read of
+a book searched for each level's limit, with 15 checks of the worst fill. The scenario reads 2,000 books a second, of about 180 levels each.
+The HTTP threads do that work, or a shard's thread if the front is on another router.
+
+| share of samples in that search | d085a8ea, a crowded machine | 86c03000, load average about 15 |
+|---|--:|--:|
+| All threads of the three routers | 48% | 2.5% |
+| HTTP threads | 65% | 8% |
+| Followers' shard threads | 38% | 0.2% |
+| The leader's shard thread | 0.1% | 0% |
+
+Two changes were made, and neither changes an answer.
+- A limit depends only on the listing's rules, the side, the price and one of 16 sizes, so `TakingLimits` keeps them in tables. It agreed with the plain search on
+  300,000 random levels. The first version shared a concurrent map, which `ArchitectureTest` forbids the core. Each merge now borrows a set of tables.
+- `QueuePlaces` read a tree at each change of a watched level, and now does so only when a bound falls. The class had 4.6% and 7.6% of the leader's thread in two
+  crowded runs before, and 1.9% in a calmer one after. It agreed with the earlier code on 1,200,000 random steps.
+
+### The leader's shard thread now
+These two runs followed one another, at a load average of about 15. Both passed the audit. An entry includes what it calls, so entries overlap.
+
+| | 0.4.0 | 86c03000 |
+|---|--:|--:|
+| `Routing.decide` | 28.8% | 26.8% |
+| Choosing which colleagues step aside (`Colleagues.choose`), for any caller | 23.6% | 27.3% |
+| Within that, pricing each child in the way (`lossMicros`) | 16.0% | 18.0% |
+| `Ledger.apply` | 17.7% | 15.9% |
+| Book updates (`FeedQueue.apply`) | 14.4% | 13.2% |
+| Reads (`ReplicaReads`) | 13.5% | 10.7% |
+| Venues' reports (`Gateway.received`) | 12.4% | 10.9% |
+| `Leader.submit` | 6.3% | 7.4% |
+| The desk's tables (`Desk`) | 1.1% | 2.3% |
+| Size ahead of colleagues (`QueuePlaces`) | | 1.9% |
+| `ContractWatch`, and `CrossedListings` | | 1.8%, and 1.6% |
+| Venues' lists (`MassStatus`) | 0.6% | 0.6% |
+| Size passed over (`UnusedSize`) | 0.1% | 0.1% |
+| The ordered cancel queue (`CancelBacklog`) | | 0.1% |
+| The routers' CPU for each parent, µs | 7,227 | 7,560 |
+| Refused, of 155,818 orders | 4,426 | 5,506 |
+
+So the lists, the cancel queue and the sums of size passed over were wrong guesses. Lists cannot come every two seconds under such a book, since `ListPace` rests 1.25 ms for each open child.
+The methods with most time of their own are look-ups: `StatusPoller.watch` 4.7%, `OwnLevels.at` 4.5%, `OwnLevels.indexOf` 3.4%, `RestingSizes.Reading.bookOf` 2.5% and `Ladder.fetch` 2.5%.
+
+### Where to start
+1. Repeat the quiet runs. The routers still used 5% more CPU than 0.4.0 in the pair above, and refused more.
+2. `Colleagues.costMicros` visits every child in a taker's way, for each depth that it tries, and looks up the child's order, watch and level each time. A level could keep that sum.
+3. `RestingSizes.of` scans every contract's recent and pending children for each read of one book.
+4. While the machine was crowded (a load average of about 130 when it was read), both versions broke the promise on ending: 0.4.0 had 9 `late-final`, and two runs of d085a8ea had 3 and 1. The printed cases were 18 to 27 s late.
+   Their cause was not traced.
+
+On Java 17.0.15, `%p` in a recording's file name is not expanded, so three routers overwrite one file. Give them a `repository` in `-XX:FlightRecorderOptions`, and keep its chunks before they exit.
