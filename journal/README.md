@@ -24,7 +24,6 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Telling a cancel by hand from a pull and from lost history](cancels-by-hand.md)
 - [Corrections, and what an operator's word may rest on](corrections.md)
 - [Children's deadlines by one backoff rule](deadlines-by-backoff.md)
-- [Exports by a cursor](exports-by-cursor.md)
 - [Children that arrive after their order's expiry](late-children.md)
 - [The name under which a cluster logs on](logon-name.md)
 - [Mass cancels and disconnects under real message limits](mass-cancels-under-tight-limits.md)
@@ -71,6 +70,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 ## The desk
 
+- [Where a contract's life is kept](contract-life.md)
 - [Forks and bounds of the desk](desk-forks.md)
 - [Leads about the desk's controls that changed no code](desk-leads.md)
 - [Edits to the desk](edits.md)
@@ -85,8 +85,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [What a person sees is what is sent](console-input.md)
 - [Dating changes](dating-changes.md)
 - [How the command line dates a change](dating-commands.md)
-- [One story for each FIX report](fix-reports.md)
+- [Exports by a cursor](exports-by-cursor.md)
 - [Final answers over FIX: an epoch for each Logon](fix-epochs.md)
+- [One story for each FIX report](fix-reports.md)
 - [Continuing a stock FIX engine's session on any router](fix-sessions.md)
 - [The HTTP API: slow readers, large uploads and long exports](http-api.md)
 - [Leases](leases.md)
@@ -119,9 +120,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 ## Tests, checks and the lab
 
 - [What we assume of libraries and of FIX](assumptions.md)
+- [Checks that changed with release 0.5.0](changed-checks-of-0.5.0.md)
 - [Checks that changed with release 0.3.0](changed-checks.md)
 - [The checks of 0.4.0](checks-of-0.4.0.md)
-- [Checks that changed with release 0.5.0](changed-checks-of-0.5.0.md)
 - [Checking the promises from outside](fault-checks.md)
 - [A lab that does not hide the routers](lab-cost.md)
 - [Wrong answers that no router can prevent](limits-with-no-fix.md)
@@ -133,3 +134,4 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The simulator](simulator.md)
 - [An audit as strict as the promises](stricter-audit.md)
 - [Tests of known bugs](tests-of-known-bugs.md)
+- [Timings after 0.4.0's known bugs were fixed](timings-after-the-bug-fixes.md)

@@ -26,4 +26,4 @@ The order's end is honest: it says `fill-cap`, loses no fill, and can be sent ag
 
 **Cost.** A stream of whole orders sends up to 16 MB for each change of such an order. Small updates do not.
 
-**Test.** `LongLifeTest`'s last two, and `ManyFillsTest.anOrderThatTheHeapHasRoomForRestsOnThroughATakeover`. `ManyFillsTest.anOrderRestsOnHoweverManyFillsItHas` is expected to fail.
+**Test.** `LongLifeTest`'s last two, and `ManyFillsTest.anOrderThatTheHeapHasRoomForRestsOnThroughATakeover`. `everyFillIsFetchedAndTheOrderStops` there shows the limit.

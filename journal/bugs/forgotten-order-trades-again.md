@@ -37,7 +37,7 @@ Every submit would also wait for a query to each such venue, for a week after ea
 
 Refusing every submit that might be a repeat is safe in all four cases, but a new submit looks the same, so that is stopping for `retentionDays`. An operator can choose it by withholding the waiver, or by leaving the kill switch on.
 
-**Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `anOrderThatWasForgottenAtAVenueThatCannotListDoesNotTradeAgain` there is expected to fail.
+**Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder` there shows the limit.
 
 On real processes, the check's restore plan with seed 2 then broke no promise in 5,385 orders. One forgotten order was entered again, and the two filled no more than its size together.
 An earlier run on cores that three clusters shared stopped at its readiness check, during an election.

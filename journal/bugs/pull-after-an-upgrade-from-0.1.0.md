@@ -12,6 +12,6 @@ So one of the two must be treated as the other. An order that ends early can be 
 **Still open.** An order with no unlogged cancel goes on. A model-run tester showed two fill after a pull, on real processes: one had no child, and one a pending amendment.
 Ending an order in spite of its amendment was tried, and the tester's case still filled. The likely reason is that the leader logs the amendment's own cancel before it hears of the pull's.
 Stopping all orders on one such cancel would end the whole book in every upgrade that catches a move under way.
-The router that pulled turns on the kill switch when it returns. `andItStopsTheOrdersWithNoUnloggedCancel` is expected to fail.
+The router that pulled turns on the kill switch when it returns. `soAPullJustAfterAnUpgradeStopsOnlyTheOrderWhoseChildItCancelled` shows the limit.
 
 **Test.** `CancelLogTest.aPullJustAfterTheUpgradeEndsTheOrderWithNoAlarm`. It replaces a test with the same steps, which held that the move goes on.

@@ -1,4 +1,4 @@
-# A pull is undone if the log explains all its cancels (open)
+# A pull is undone if the log explains all its cancels (a limit)
 
 **Found by** a model-run tester of recovery, on real processes.
 
@@ -11,4 +11,4 @@ With no amendment they reported lost history, and the order ended.
 To be safe in both cases they would have to stop after every loss of a majority until the third is back, or an operator speaks. That gives up trading through the loss of one router, and was not built.
 One other pulled child stops the shard, and so does the return of the router that pulled. The runbook says to run `admin kill desk` if it is down.
 
-**Test.** `CancelLogTest.aPullEndsAnOrderWhoseChildWasAlreadyBeingRecalled` is expected to fail.
+**Test.** `CancelLogTest.aPullGoesUnnoticedIfItsOnlyChildWasAlreadyBeingRecalled` shows this limit.

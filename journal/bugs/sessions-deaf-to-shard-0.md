@@ -20,4 +20,4 @@ Even that would not end the deafness. These routers reach another shard's leader
 A session that moved would lose that shard's fills and cancels to gain those of shard 0. No session can have both, and each gets all that it missed once the partition ends.
 
 **Tests.** `SessionTest.sessionsThatCanHearNoFillsOfShard0AreEndedIfOtherRoutersReachIt` and the one after it, and `OneShardAwayTest.aRouterThatHasLostShard0LearnsWhetherOthersReachIt`.
-`OneShardAwayTest.soDoesOneThatIsCutOffFromAllWhoReachIt` is marked as expected to fail, and the test after it shows both sides.
+`OneShardAwayTest.routersThatAreCutOffFromAllWhoReachShard0TakeItForDown` shows the limit, and the test after it shows both sides.
