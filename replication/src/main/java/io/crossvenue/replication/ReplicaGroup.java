@@ -9,6 +9,8 @@ public final class ReplicaGroup {
     /** Heartbeats in one election timeout. */
     public static final int BEATS_IN_TIMEOUT = 4;
 
+    private static final int TIMEOUTS_IN_TOUCH = 5;
+
     private final Host host;
     private final Loop loop;
     private final Membership membership;
@@ -86,6 +88,14 @@ public final class ReplicaGroup {
 
     public long timeoutNs() {
         return options.electionTimeout().toNanos();
+    }
+
+    /**
+     * A replica is ready only if it has heard its leader, or as leader a majority, within this time by the clock.
+     * Elections count beats instead, which a starved machine stretches.
+     */
+    public long inTouchNs() {
+        return TIMEOUTS_IN_TOUCH * timeoutNs();
     }
 
     public long beatNs() {

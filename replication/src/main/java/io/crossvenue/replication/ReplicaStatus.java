@@ -9,6 +9,13 @@ package io.crossvenue.replication;
  * @param waitingFor what keeps it from being ready, for an operator; empty if nothing does
  */
 public record ReplicaStatus(String role, long term, int leader, long appliedIndex, boolean ready, String waitingFor) {
+    /** What a leader waits for while it has not heard a majority lately, and has not yet stepped down. */
+    public static final String SILENT_MAJORITY = "an answer from a majority";
+
+    public boolean lacksMajority() {
+        return waitingFor.equals(SILENT_MAJORITY);
+    }
+
     /** Whether it is reading or copying its log, and lacks nothing that an operator could supply. */
     public boolean loading() {
         return role.equals("recovering") && !NextStep.isIn(waitingFor);

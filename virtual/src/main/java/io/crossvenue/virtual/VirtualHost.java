@@ -29,6 +29,7 @@ public final class VirtualHost implements Host {
     private final SplittableRandom random;
     private boolean alive = true;
     private int pauses;
+    private @Nullable Delay starvation;
     private long skewMicros;
     private @Nullable Trap trap;
     private Runnable onDeath = () -> {};
@@ -98,6 +99,11 @@ public final class VirtualHost implements Host {
         if (world.running != null && world.running.process == this) {
             world.running.block(time.toNanos());
         }
+    }
+
+    /** As on a machine with too few processors: each thread waits this long after each of its turns. Null ends that. */
+    public void starve(@Nullable Delay betweenTurns) {
+        starvation = betweenTurns;
     }
 
     /** Sets how far this process's wall clock is from true time. */
@@ -179,6 +185,10 @@ public final class VirtualHost implements Host {
 
     long wallMicros() {
         return world.wallMicros() + skewMicros;
+    }
+
+    long waitForProcessorNs() {
+        return starvation == null ? 0 : starvation.drawNs(random);
     }
 
     boolean runnable() {

@@ -123,8 +123,8 @@ final class VirtualLoop implements Loop {
                 }
                 process.step(Step.TASK, process.machine());
                 ready.remove().run();
-                if (ready.isEmpty() && napNs > 0) {
-                    busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs);
+                if (ready.isEmpty()) {
+                    busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs + process.waitForProcessorNs());
                 }
             }
         } catch (Throwable e) {

@@ -26,6 +26,7 @@ public final class DurableLog implements AutoCloseable {
     private @Nullable Splice unsent;
     private long batchesSent;
     private long waitedNs;
+    private long progressedAtNs;
     private long bytesAppended;
     private LogWriter.Progress synced = LogWriter.Progress.NONE;
     private Consumer<Position> onSynced = position -> {};
@@ -126,6 +127,11 @@ public final class DurableLog implements AutoCloseable {
         return waitedNs >= STALLED_NS;
     }
 
+    /** The same by the clock, whether the disk or this process was slow. It is for reports, and starts no handover. */
+    public boolean isOverdue() {
+        return synced.batches() < batchesSent && loop.nowNs() - progressedAtNs >= STALLED_NS;
+    }
+
     /** Starts the sync now. It would otherwise start at the end of this turn of the loop. */
     public void flush() {
         if (unsent == null || !trouble().isEmpty()) {
@@ -133,6 +139,9 @@ public final class DurableLog implements AutoCloseable {
         }
         LogBatch batch = unsent.toBatch(hardState, commitIndex);
         unsent = null;
+        if (synced.batches() == batchesSent) {
+            progressedAtNs = loop.nowNs();
+        }
         batchesSent++;
         if (writer.submit(new LogWriter.Write(batch, new LogWriter.Progress(batchesSent, bytesAppended, last)))) {
             syncs.get(writer::drain, this::synced);
@@ -142,6 +151,7 @@ public final class DurableLog implements AutoCloseable {
     private void synced(LogWriter.Progress progress) {
         if (progress.batches() > synced.batches()) {
             synced = progress;
+            progressedAtNs = loop.nowNs();
             waitedNs = 0;
             while (!waiters.isEmpty() && waiters.element().batches <= progress.batches()) {
                 waiters.remove().task.run();

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.raft;
 
+import io.crossvenue.platform.LastHeard;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
@@ -31,6 +32,7 @@ final class Elections {
     private final RandomGenerator random;
     private final ElectionTimeouts timeouts;
     private final LogRelay relay;
+    private final LastHeard lastAppend;
 
     /** Pre-votes that were refused only because this replica still trusted its leader, with their times. */
     private final Map<Integer, Early> early = new TreeMap<>();
@@ -62,6 +64,7 @@ final class Elections {
             LogRelay relay,
             Runnable advance) {
         this.relay = relay;
+        this.lastAppend = new LastHeard(group.loop());
         this.group = group;
         this.node = node;
         this.links = links;
@@ -88,7 +91,12 @@ final class Elections {
         return timeouts.silentBeatsMax();
     }
 
+    boolean hearsLeader() {
+        return lastAppend.isWithin(group.inTouchNs());
+    }
+
     void heardLeader() {
+        lastAppend.heard();
         silentBeats = 0;
         heardLeaderAtNs = group.loop().nowNs();
     }
@@ -112,6 +120,7 @@ final class Elections {
     }
 
     void beat() {
+        lastAppend.tick();
         if (knownLeader >= 0 && !node.leads() && ++silentBeats > silentBeatsMax()) {
             loseLeader(ReplicationEvent.LEADER_SILENT, "has gone silent");
         }

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.raft;
 
+import io.crossvenue.platform.LastHeard;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.log.Position;
@@ -25,6 +26,7 @@ final class FollowerReplicator {
     private final ReplicaLinks links;
     private final Snapshots snapshots;
     private final int follower;
+    private final LastHeard lastAnswer;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private long unansweredBytes;
     private long nextIndex;
@@ -43,6 +45,7 @@ final class FollowerReplicator {
         this.links = links;
         this.snapshots = snapshots;
         this.follower = follower;
+        this.lastAnswer = new LastHeard(group.loop());
         this.nextIndex = node.last().index();
     }
 
@@ -52,6 +55,10 @@ final class FollowerReplicator {
 
     int silentBeats() {
         return silentBeats;
+    }
+
+    boolean isInTouch() {
+        return lastAnswer.isWithin(group.inTouchNs());
     }
 
     /** Whether the follower is answering, and has synced the log up to here. */
@@ -68,6 +75,7 @@ final class FollowerReplicator {
 
     void beat() {
         silentBeats++;
+        lastAnswer.tick();
         heartbeat();
     }
 
@@ -104,7 +112,7 @@ final class FollowerReplicator {
     }
 
     void answered(ReplicaMessage.Appended answer) {
-        silentBeats = 0;
+        heard();
         if (answer.flow() != flow) {
             return;
         }
@@ -116,7 +124,7 @@ final class FollowerReplicator {
     }
 
     void answered(ReplicaMessage.Mismatch answer) {
-        silentBeats = 0;
+        heard();
         if (answer.flow() != flow) {
             return;
         }
@@ -132,6 +140,11 @@ final class FollowerReplicator {
             group.count(ReplicationEvent.FOLLOWER_REWOUND);
             heartbeat();
         }
+    }
+
+    private void heard() {
+        silentBeats = 0;
+        lastAnswer.heard();
     }
 
     private void heartbeat() {

@@ -160,10 +160,7 @@ final class Leadership {
     void beat(int silentBeatsMax) {
         feeders.values().forEach(FollowerReplicator::beat);
         tellSuccessors();
-        long answering = feeders.values().stream()
-                .filter(replicator -> replicator.silentBeats() <= silentBeatsMax)
-                .count();
-        if (answering + 1 < group.majority()) {
+        if (!makesMajority(replicator -> replicator.silentBeats() <= silentBeatsMax)) {
             stepDown(ReplicationEvent.MAJORITY_LOST, "a majority has stopped answering");
         } else if (successor != null && ++handoverBeats > ReplicaGroup.BEATS_IN_TIMEOUT) {
             stepDown(ReplicationEvent.LOG_BACKED_UP, "a handover took too long");
@@ -176,6 +173,14 @@ final class Leadership {
             handOver(router -> true); // If no follower keeps up either, an election would not help.
         }
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
+    }
+
+    boolean hearsMajority() {
+        return makesMajority(FollowerReplicator::isInTouch);
+    }
+
+    private boolean makesMajority(Predicate<FollowerReplicator> counts) {
+        return feeders.values().stream().filter(counts).count() + 1 >= group.majority();
     }
 
     private void tellSuccessors() {

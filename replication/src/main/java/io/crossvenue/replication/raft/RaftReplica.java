@@ -167,7 +167,7 @@ public final class RaftReplica {
     private String raftWaitingFor() {
         if (!log.trouble().isEmpty()) {
             return log.trouble();
-        } else if (log.isStalled()) {
+        } else if (log.isOverdue()) {
             return "the disk, which has not finished a write for seconds";
         } else if (node.leader() < 0) {
             List<Integer> missing = group.others().stream()
@@ -180,12 +180,15 @@ public final class RaftReplica {
                     ? "a leader that it can reach; there is no link to " + port.explain(missing)
                     : "an election";
         } else if (node.leads()) {
-            return leadership != null && leadership.isServing() ? "" : "a majority to sync the first entry of its term";
+            if (leadership == null || !leadership.isServing()) {
+                return "a majority to sync the first entry of its term";
+            }
+            return leadership.hearsMajority() ? "" : ReplicaStatus.SILENT_MAJORITY;
         } else if (snapshots.isFetching()) {
             return "a snapshot from router " + node.leader();
         }
         Position applied = applier.applied();
-        return applied.index() < leaderCommitIndex || applied.term() < node.term()
+        return applied.index() < leaderCommitIndex || applied.term() < node.term() || !elections.hearsLeader()
                 ? "entries from router " + node.leader()
                 : "";
     }

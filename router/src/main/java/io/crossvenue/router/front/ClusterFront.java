@@ -362,7 +362,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public boolean ready() {
-        return desk().revision() > 0 && shards.stream().allMatch(shard -> shard.links.hasCaughtUp());
+        return desk().revision() > 0 && shards.stream().allMatch(shard -> shard.links.isServed());
     }
 
     @Override

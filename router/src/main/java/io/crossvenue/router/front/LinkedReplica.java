@@ -2,6 +2,8 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.platform.LastHeard;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.MessageLink;
@@ -20,15 +22,20 @@ final class LinkedReplica {
     /** After lagging, it must keep up for this many checks before reads return to it, since moving streams costs too. */
     private static final int PROBATION_CHECKS = 20;
 
+    /** A role that is older than this by the clock says nothing of the present. */
+    private static final long ROLE_GOOD_FOR_NS = 15 * Notice.Role.EVERY_NS;
+
     final MessageLink<CallEnvelope> link;
 
     private final Deque<Notice> held = new ArrayDeque<>();
+    private final LastHeard lastRole;
     private Notice.Role role;
     private boolean heard = true;
     private int lateChecks;
     private int probation;
 
-    LinkedReplica(MessageLink<CallEnvelope> link, Notice.Role role) {
+    LinkedReplica(Loop loop, MessageLink<CallEnvelope> link, Notice.Role role) {
+        lastRole = new LastHeard(loop);
         this.link = link;
         this.role = role;
     }
@@ -39,6 +46,7 @@ final class LinkedReplica {
 
     void announced(Notice.Role newer) {
         role = newer;
+        lastRole.heard();
         heard = true;
     }
 
@@ -47,6 +55,12 @@ final class LinkedReplica {
         lateChecks = heard && role.version() >= due ? 0 : lateChecks + 1;
         probation = lateChecks >= LATE_CHECKS_MAX ? PROBATION_CHECKS : Math.max(0, probation - 1);
         heard = false;
+        lastRole.tick();
+    }
+
+    /** Of a leader: whether it has spoken lately, and was then hearing a majority. */
+    boolean hasMajority() {
+        return lastRole.isWithin(ROLE_GOOD_FOR_NS) && !role.status().lacksMajority();
     }
 
     boolean recovering() {

@@ -126,6 +126,11 @@ final class ShardLinks {
         return leader != null && caughtUp;
     }
 
+    /** As {@link #hasCaughtUp}, and that leader is known to have had its majority lately. */
+    boolean isServed() {
+        return leader != null && caughtUp && leader.hasMajority();
+    }
+
     void deskHeard(Desk newer) {
         desk = newer;
         caughtUp |= hearsLeader();
@@ -238,7 +243,7 @@ final class ShardLinks {
         private void announced(Notice.Role role) {
             boolean sameStops = replica != null && replica.role().stops().equals(role.stops());
             if (replica == null) {
-                replica = new LinkedReplica(Objects.requireNonNull(link), role);
+                replica = new LinkedReplica(loop, Objects.requireNonNull(link), role);
                 replicas.add(replica);
             }
             LinkedReplica from = replica;
