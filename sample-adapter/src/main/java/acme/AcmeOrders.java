@@ -44,7 +44,7 @@ final class AcmeOrders extends LineConnection implements OrderSession {
     }
 
     @Override
-    public void list(String requestId, long sinceMicros, long cursor) {
+    public void list(String requestId, long sinceMicros, String cursor) {
         throw new UnsupportedOperationException("the guarantees do not offer lists");
     }
 

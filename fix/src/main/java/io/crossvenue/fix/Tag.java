@@ -133,6 +133,9 @@ public final class Tag {
     /** In a venue's Logon: an immediate order may have an expiry too, and is rejected if it arrives after that. */
     public static final int EXPIRES_IMMEDIATE = 20016;
 
+    /** On a mass status request, Y asks for an entry for each fill. A venue's Logon offers that with Y. */
+    public static final int LIST_OF_FILLS = 20030;
+
     /** User-defined, from traders: for how many milliseconds an immediate order is worked. */
     public static final int WORK_FOR_MS = 20100;
 

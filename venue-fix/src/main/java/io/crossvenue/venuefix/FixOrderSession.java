@@ -71,8 +71,17 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
-    public void list(String requestId, long sinceMicros, long cursor) {
-        client.send(new Request.MassStatus(requestId, sinceMicros, cursor));
+    public void list(String requestId, long sinceMicros, String cursor) {
+        client.send(new Request.MassStatus(requestId, sinceMicros, number(cursor)));
+    }
+
+    @Override
+    public void listFills(String requestId, long sinceMicros, String cursor) {
+        client.send(new Request.MassStatus(requestId, sinceMicros, number(cursor), true));
+    }
+
+    private static long number(String cursor) {
+        return cursor.isEmpty() ? 0 : Long.parseLong(cursor);
     }
 
     @Override
@@ -101,7 +110,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
                 .withExpiry(client.expiryStepMicros())
                 .withImmediateExpiry(client.expiresImmediate())
                 .withReduce(client.reduces())
-                .withListedTotals(true);
+                .withListedTotals(true)
+                .withListedFills(client.listsFills());
         router.loggedOn(venueMicros);
     }
 

@@ -68,7 +68,12 @@ final class Replies {
                         order.filled(),
                         wholeSize(order)))
                 .toList();
-        return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, page.nextCursor());
+        return new StatusPage(
+                page.id(),
+                page.atMicros(),
+                page.asOfMicros(),
+                children,
+                page.nextCursor() == 0 ? "" : Long.toString(page.nextCursor()));
     }
 
     static CorrectionPage page(Reply.Corrections page) {

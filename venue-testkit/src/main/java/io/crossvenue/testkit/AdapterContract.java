@@ -270,7 +270,7 @@ public abstract class AdapterContract {
         assumeTrue(call(logon.session::guarantees).listsOrders());
         queryUntil(logon, rest(logon, "A-1"), ChildState.WORKING);
 
-        run(() -> logon.session.list("L1", logon.venueMicros, 0));
+        run(() -> logon.session.list("L1", logon.venueMicros, ""));
 
         List<ListedChild> listed = logon.events
                 .await(StatusPage.class, page -> page.requestId().equals("L1"))
@@ -293,7 +293,7 @@ public abstract class AdapterContract {
         run(() -> logon.session.cancel(child));
         queryUntil(logon, child, ChildState.CANCELLED);
 
-        run(() -> logon.session.list("L1", logon.venueMicros, 0));
+        run(() -> logon.session.list("L1", logon.venueMicros, ""));
 
         List<ListedChild> listed = logon.events
                 .await(StatusPage.class, page -> page.requestId().equals("L1"))
@@ -304,6 +304,28 @@ public abstract class AdapterContract {
                         .map(each -> List.of(each.childId(), each.open(), each.filled()))
                         .toList(),
                 "each listed child's id, whether it is open, and its filled size");
+    }
+
+    @Test
+    public final void aVenueThatIsSaidToListFillsShowsASuccessorOneThatItMissed() throws InterruptedException {
+        venue.offer(60);
+        Logon first = logOn();
+        assumeTrue(call(first.session::guarantees).listsFills());
+        VenueOrder child = place(first, "A-1", OFFER_PRICE, false);
+        first.events.await(Found.class, Found::tellsOfTrade);
+        run(first.session::close);
+        adapter = newAdapter();
+        Logon successor = logOn();
+
+        run(() -> successor.session.listFills("F1", first.venueMicros, ""));
+
+        StatusPage page = successor.events.await(
+                StatusPage.class, each -> each.requestId().equals("F1"));
+        boolean listed =
+                page.children().stream().anyMatch(each -> each.childId().equals(child.childId()) && each.filled() > 0);
+        assertTrue(
+                listed || successor.events.all(Found.class).stream().anyMatch(Found::tellsOfTrade),
+                "the fill was neither listed nor reported");
     }
 
     @Test

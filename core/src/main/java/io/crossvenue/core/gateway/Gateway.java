@@ -45,6 +45,7 @@ public final class Gateway {
     private final VenueTiming timing;
     private final VenueExpiry expiry;
     private final MassStatus massStatus;
+    private final RecentFills recentFills;
     private final CorrectionPoller corrections;
     private final ChildReductions reductions;
     private final ReplyJudge replies;
@@ -117,11 +118,9 @@ public final class Gateway {
         corrections = new CorrectionPoller(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);
         replies = new ReplyJudge(venue.name(), time, poller, expiry, reductions, listener);
-        massStatus = new MassStatus(
-                time,
-                poller,
-                new ListedChildren(time, poller, replies, listener),
-                () -> listener.listedThroughMicros(venue.name()));
+        ListedChildren listed = new ListedChildren(time, poller, replies, listener);
+        recentFills = new RecentFills(time, poller, listed);
+        massStatus = new MassStatus(time, poller, listed, () -> listener.listedThroughMicros(venue.name()));
         impossibleFigures = new ImpossibleFigures(venue.name(), poller, corrections, listener);
     }
 
@@ -460,6 +459,7 @@ public final class Gateway {
         clock(venueMicros);
         boolean listWanted = poller.connected(connection, venueMicros);
         massStatus.connected(venueMicros, listWanted);
+        recentFills.connected();
     }
 
     public void disconnected() {
@@ -474,6 +474,7 @@ public final class Gateway {
     public void received(StatusPage page) {
         clock(page.atMicros());
         massStatus.received(page);
+        recentFills.received(page);
     }
 
     public ImpossibleFigures impossibleFigures() {

@@ -15,10 +15,6 @@ import org.jspecify.annotations.Nullable;
  * page. After a logon, and whenever many children wait for a query, a list is read just to spare those queries.
  */
 public final class MassStatus {
-    private static final long ASK_AGAIN_NS = 50 * Time.MILLIS;
-    private static final int DOUBLINGS_MAX = 4;
-
-    private static final long PAGE_TIME_MAX_NS = 250 * Time.MILLIS;
 
     /** Reading a page takes the thread that trading needs. */
     private static final long BETWEEN_CATCH_UP_PAGES_NS = 5 * Time.MILLIS;
@@ -33,21 +29,12 @@ public final class MassStatus {
     private final Time time;
     private final StatusPoller poller;
     private final ListedChildren children;
+    private final PageRequest request;
     private final LongSupplier listedThroughMicros;
     private @Nullable Reader reader;
 
     /** Goes ahead of the reader's list, unless that is urgent, and so will serve as well. */
     private @Nullable Reader catchUp;
-
-    /** Of the page that is awaited; empty if none is. */
-    private String requestId = "";
-
-    private Time.Alarm alarm = Time.Alarm.NONE;
-    private long requests;
-    private long askedNs;
-
-    /** What this list's last page took. A busy leader that asked again sooner would read every page several times. */
-    private long pageTimeNs;
 
     /** How many lists have been begun. */
     private long turns;
@@ -90,6 +77,7 @@ public final class MassStatus {
         restUntilNs = time.nowNs();
         this.time = time;
         this.poller = poller;
+        request = new PageRequest(time, poller, "list");
     }
 
     /** Starts now, or at the next logon. It replaces the last reader. */
@@ -126,12 +114,9 @@ public final class MassStatus {
 
     void received(StatusPage page) {
         Reader reading = current();
-        if (reading == null || !page.requestId().equals(requestId)) {
+        if (reading == null || !request.answeredBy(page)) {
             return;
         }
-        stopAsking();
-        poller.timing.paged(time.nowNs() - askedNs);
-        pageTimeNs = Math.min(time.nowNs() - askedNs, PAGE_TIME_MAX_NS);
         asOfMicros = Math.min(asOfMicros, page.asOfMicros());
         poller.resting.listGoesOn(reading.urgent());
         children.read(page);
@@ -140,7 +125,7 @@ public final class MassStatus {
             if (turn != turns || poller.session() == null) {
                 return;
             }
-            if (page.nextCursor() != 0 && !reading.enough()) {
+            if (!page.nextCursor().isEmpty() && !reading.enough()) {
                 request(reading, page.nextCursor());
             } else {
                 poller.resting.listEnded();
@@ -157,9 +142,8 @@ public final class MassStatus {
     }
 
     private void begin() {
-        stopAsking();
+        request.abandon();
         turns++;
-        pageTimeNs = 0;
         Reader reading = current();
         VenueConnection session = poller.session();
         if (reading != null && session != null && !session.guarantees().listsOrders()) {
@@ -170,31 +154,14 @@ public final class MassStatus {
             if (reading.urgent()) {
                 poller.resting.listGoesOn(true);
             }
-            request(reading, 0);
+            request(reading, "");
         }
     }
 
-    private void request(Reader reading, long cursor) {
-        requestId = "list" + ++requests;
-        ask(reading, cursor, 0);
-    }
-
-    private void ask(Reader reading, long cursor, int asked) {
-        VenueConnection session = poller.session();
-        if (session != null) {
-            poller.scheduler.page(this, reading.urgent() || catchUp != null || sparesManyQueries(), () -> {
-                askedNs = asked == 0 ? time.nowNs() : askedNs;
-                long delayNs = ASK_AGAIN_NS + 2 * Math.max(poller.timing.roundTripNs(0.9), pageTimeNs);
-                alarm = time.after(delayNs << Math.min(asked, DOUBLINGS_MAX), () -> ask(reading, cursor, asked + 1));
-                session.list(requestId, sinceMicros, cursor);
-            });
-        }
-    }
-
-    private void stopAsking() {
-        requestId = "";
-        alarm.cancel();
-        poller.scheduler.forgetPage(this);
+    private void request(Reader reading, String cursor) {
+        request.send(
+                () -> reading.urgent() || catchUp != null || sparesManyQueries(),
+                (session, id) -> session.list(id, sinceMicros, cursor));
     }
 
     /** Asks for the open children, and for those that have ended since the last whole list if their totals are of use. */

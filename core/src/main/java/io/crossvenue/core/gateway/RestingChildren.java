@@ -87,6 +87,10 @@ final class RestingChildren {
         return state == State.LISTING;
     }
 
+    boolean moreThan(int count) {
+        return inTurn.copy(count + 1).size() + unconfirmed.copy(count + 1).size() > count;
+    }
+
     boolean allConfirmed() {
         return unconfirmed.first() == null;
     }

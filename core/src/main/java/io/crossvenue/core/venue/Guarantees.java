@@ -3,6 +3,8 @@ package io.crossvenue.core.venue;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.SelfTrade;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -18,9 +20,7 @@ import java.util.stream.Stream;
  * @param reportsBusts it answers {@link VenueConnection#corrections}
  * @param expiryStepMicros it ends an order at its {@link VenueOrder#expireMicros}, which must be a multiple of this: 1
  *     for any time, up to 1,000,000 for whole seconds. With 0 it is sent no expiry.
- * @param reduces it carries out {@link VenueConnection#reduce}
- * @param expiresImmediate an immediate child has an expiry too, and trades nothing if it arrives after that
- * @param listsTotals a list gives a child that has ended with its whole filled size, so the rest is free with no query
+ * @param claims what the methods that begin with {@code with} have added
  */
 public record Guarantees(
         Set<Finality> finalities,
@@ -28,9 +28,7 @@ public record Guarantees(
         boolean listsOrders,
         boolean reportsBusts,
         long expiryStepMicros,
-        boolean reduces,
-        boolean expiresImmediate,
-        boolean listsTotals) {
+        Set<Ability> claims) {
 
     public static final long EXPIRY_STEP_MAX_MICROS = 1_000_000;
     /** All but what an adapter has to claim by one of the methods that begin with {@code with}. */
@@ -45,68 +43,75 @@ public record Guarantees(
         }
     }
 
-    /** For a venue whose lists settle no child. */
-    public Guarantees(
-            Set<Finality> finalities,
-            Set<SelfTrade> selfTrades,
-            boolean listsOrders,
-            boolean reportsBusts,
-            long expiryStepMicros,
-            boolean reduces,
-            boolean expiresImmediate) {
-        this(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, expiresImmediate, false);
+    /** What only some venues can do. The method of the same name says what each means. */
+    public enum Ability {
+        REDUCES,
+        EXPIRES_IMMEDIATE,
+        LISTS_TOTALS,
+        LISTS_FILLS
     }
 
-    /** For a venue that takes no expiry on an immediate order. */
-    public Guarantees(
-            Set<Finality> finalities,
-            Set<SelfTrade> selfTrades,
-            boolean listsOrders,
-            boolean reportsBusts,
-            long expiryStepMicros,
-            boolean reduces) {
-        this(finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, false);
-    }
-
-    /** For a venue that takes no expiry and reduces no order. */
+    /** For a venue that takes no expiry and has no {@link Ability}. */
     public Guarantees(Set<Finality> finalities, Set<SelfTrade> selfTrades, boolean listsOrders, boolean reportsBusts) {
-        this(finalities, selfTrades, listsOrders, reportsBusts, 0, false);
+        this(finalities, selfTrades, listsOrders, reportsBusts, 0, Set.of());
     }
 
     public Guarantees withExpiry(long stepMicros) {
-        return new Guarantees(
-                finalities, selfTrades, listsOrders, reportsBusts, stepMicros, reduces, expiresImmediate, listsTotals);
+        return new Guarantees(finalities, selfTrades, listsOrders, reportsBusts, stepMicros, claims);
     }
 
     /** It counts only together with {@link #withExpiry}. */
     public Guarantees withImmediateExpiry(boolean kept) {
-        return new Guarantees(
-                finalities, selfTrades, listsOrders, reportsBusts, expiryStepMicros, reduces, kept, listsTotals);
+        return with(Ability.EXPIRES_IMMEDIATE, kept);
+    }
+
+    /** Whether an immediate child has an expiry too, and trades nothing if it arrives after that. */
+    public boolean expiresImmediate() {
+        return claims.contains(Ability.EXPIRES_IMMEDIATE);
     }
 
     public Guarantees withReduce(boolean keepsPlace) {
-        return new Guarantees(
-                finalities,
-                selfTrades,
-                listsOrders,
-                reportsBusts,
-                expiryStepMicros,
-                keepsPlace,
-                expiresImmediate,
-                listsTotals);
+        return with(Ability.REDUCES, keepsPlace);
+    }
+
+    /** Whether the venue carries out {@link VenueConnection#reduce}. */
+    public boolean reduces() {
+        return claims.contains(Ability.REDUCES);
     }
 
     /** It counts only for a venue that lists its orders. */
     public Guarantees withListedTotals(boolean whole) {
+        return with(Ability.LISTS_TOTALS, whole);
+    }
+
+    /** Whether a list gives a child that has ended with its whole filled size, so that the rest is free with no query. */
+    public boolean listsTotals() {
+        return listsOrders && claims.contains(Ability.LISTS_TOTALS);
+    }
+
+    /** It counts only for a venue that lists its orders. */
+    public Guarantees withListedFills(boolean listed) {
+        return with(Ability.LISTS_FILLS, listed);
+    }
+
+    /** Whether the venue answers {@link VenueConnection#listFills}. */
+    public boolean listsFills() {
+        return listsOrders && claims.contains(Ability.LISTS_FILLS);
+    }
+
+    private Guarantees with(Ability ability, boolean claimed) {
+        Set<Ability> changed = EnumSet.of(ability);
+        changed.addAll(claims);
+        if (!claimed) {
+            changed.remove(ability);
+        }
         return new Guarantees(
                 finalities,
                 selfTrades,
                 listsOrders,
                 reportsBusts,
                 expiryStepMicros,
-                reduces,
-                expiresImmediate,
-                whole && listsOrders);
+                Collections.unmodifiableSet(changed));
     }
 
     public boolean keeps(Finality finality) {
@@ -139,6 +144,6 @@ public record Guarantees(
 
     /** For a venue that takes no request for a list, of orders or of corrections. */
     public Guarantees withoutLists() {
-        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros, reduces, expiresImmediate);
+        return new Guarantees(finalities, selfTrades, false, false, expiryStepMicros, claims);
     }
 }

@@ -5,7 +5,7 @@ import java.util.List;
 /**
  * One page of a venue's answer to a mass status request. Times are on the venue's clock.
  *
- * @param nextCursor 0 on the last page
+ * @param nextCursor whatever the adapter needs to ask for the next page; empty on the last
  */
 public record StatusPage(
-        String requestId, long atMicros, long asOfMicros, List<ListedChild> children, long nextCursor) {}
+        String requestId, long atMicros, long asOfMicros, List<ListedChild> children, String nextCursor) {}

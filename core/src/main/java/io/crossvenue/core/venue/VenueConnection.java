@@ -40,8 +40,21 @@ public interface VenueConnection {
     /** The answer echoes {@code queryId}. Its fills may be only some, starting from the cumulative size {@code afterSize}. */
     void query(VenueOrder child, long queryId, long afterSize);
 
-    /** Asks for a page of the session's children: the open ones, and those that ended since that time on its clock. */
-    void list(String requestId, long sinceMicros, long cursor);
+    /**
+     * Asks for a page of the session's children: the open ones, and those that ended since that time on its clock.
+     *
+     * @param cursor empty for the first page, and then what the page before gave
+     */
+    void list(String requestId, long sinceMicros, String cursor);
+
+    /**
+     * Asks for a page of the children that have had a fill since that time, and is answered like {@link #list}. It is called
+     * only under {@link Guarantees#withListedFills}. If the venue lists fills without their children's totals, report
+     * the fills that were missed, and then give a page with no children.
+     */
+    default void listFills(String requestId, long sinceMicros, String cursor) {
+        throw new UnsupportedOperationException("an adapter that guarantees lists of fills must ask for them");
+    }
 
     /** Asks for the busts and price corrections of the session's fills, from a cursor that an earlier page gave, or 0. */
     void corrections(String requestId, long cursor);

@@ -90,8 +90,8 @@ final class ScriptedVenue {
                             }
 
                             @Override
-                            public void list(String requestId, long sinceMicros, long cursor) {
-                                pageRequests.add(requestId + " " + cursor);
+                            public void list(String requestId, long sinceMicros, String cursor) {
+                                pageRequests.add(requestId + " " + (cursor.isEmpty() ? "0" : cursor));
                                 listedSince.add(sinceMicros);
                             }
 
@@ -181,7 +181,12 @@ final class ScriptedVenue {
         String requestId = pageRequests.get(pageRequests.size() - 1).split(" ", 2)[0];
         shard.leader
                 .gateway(name)
-                .received(new StatusPage(requestId, now(), now() - lagMillis * 1_000, children, nextCursor));
+                .received(new StatusPage(
+                        requestId,
+                        now(),
+                        now() - lagMillis * 1_000,
+                        children,
+                        nextCursor == 0 ? "" : Long.toString(nextCursor)));
         shard.commit();
     }
 

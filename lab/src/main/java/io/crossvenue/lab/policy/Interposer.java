@@ -62,8 +62,13 @@ class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
-    public void list(String requestId, long sinceMicros, long cursor) {
+    public void list(String requestId, long sinceMicros, String cursor) {
         venue().list(requestId, sinceMicros, cursor);
+    }
+
+    @Override
+    public void listFills(String requestId, long sinceMicros, String cursor) {
+        venue().listFills(requestId, sinceMicros, cursor);
     }
 
     @Override

@@ -59,6 +59,25 @@ class StandingBookTest {
                 .isEqualTo(report.counts().get("acknowledged"));
     }
 
+    /** The venue reports nothing and its feed is frozen while a jump fills some of the 8,000 children that rest there. */
+    @Test
+    void aFillWhoseReportIsLostIsFoundWithinThreeSecondsInALargeBook() throws IOException {
+        Report report = run(
+                STANDING,
+                "standing.orders=8000",
+                "standing.lifeSec=3000",
+                "orders.perSec=1",
+                "durationSec=14",
+                "venues={birch: null, cedar: null, dogwood: null, elm: null, fir: null}",
+                "events=[{atSec: 3, do: feedFreeze, venue: alder, forSec: 10}, {atSec: 3, do: faults, venue: alder, set: {lostReport: 1}, forSec: 2},"
+                        + " {atSec: 4, do: jump, contracts: 2, by: '0.12'}]");
+
+        assertThat(lines("submit").size() - lines("cancel").size())
+                .as("orders that filled")
+                .isGreaterThan(50);
+        assertThat(report.violations()).isEmpty();
+    }
+
     @Test
     void theTimeForEndingGrowsByWhatTheCancelsTakeAtTheVenuesLimits() {
         var scenario = ScenarioFile.parse("{}", "test", List.of(STANDING, "standing.orders=90000"));

@@ -66,8 +66,13 @@ public final class GuardedOrders implements OrderSession {
     }
 
     @Override
-    public void list(String requestId, long sinceMicros, long cursor) {
+    public void list(String requestId, long sinceMicros, String cursor) {
         guard.call(() -> session().list(requestId, sinceMicros, cursor));
+    }
+
+    @Override
+    public void listFills(String requestId, long sinceMicros, String cursor) {
+        guard.call(() -> session().listFills(requestId, sinceMicros, cursor));
     }
 
     @Override

@@ -61,6 +61,7 @@ public final class Dialect {
                 .toList();
         FixWriter out = beginLogon(fix, senderCompId, targetCompId).number(Tag.NO_MSG_TYPES, taken.size());
         taken.forEach(type -> out.text(Tag.REF_MSG_TYPE, type).character(Tag.MSG_DIRECTION, 'R'));
+        out.character(Tag.LIST_OF_FILLS, 'Y');
         if (expiryStepMicros != 0) {
             out.number(Tag.EXPIRY_STEP, expiryStepMicros);
         }

@@ -20,12 +20,15 @@ final class MassStatusCodec {
     private final List<Reply.Listed> collected = new ArrayList<>();
 
     static void send(FixConnection fix, Request.MassStatus request) {
-        fix.begin(REQUEST)
+        FixWriter out = fix.begin(REQUEST)
                 .text(Tag.MASS_STATUS_REQ_ID, request.id())
                 .number(Tag.MASS_STATUS_REQ_TYPE, ALL_ORDERS)
                 .micros(Tag.ENDED_SINCE, request.sinceMicros())
-                .number(Tag.PAGE_CURSOR, request.cursor())
-                .send();
+                .number(Tag.PAGE_CURSOR, request.cursor());
+        if (request.ofFills()) {
+            out.character(Tag.LIST_OF_FILLS, 'Y');
+        }
+        out.send();
     }
 
     static boolean isRequest(FixFields in) {
@@ -37,7 +40,10 @@ final class MassStatusCodec {
             throw new MalformedException("only the status of all orders (585=7) is given");
         }
         return new Request.MassStatus(
-                in.text(Tag.MASS_STATUS_REQ_ID), in.micros(Tag.ENDED_SINCE), in.number(Tag.PAGE_CURSOR));
+                in.text(Tag.MASS_STATUS_REQ_ID),
+                in.micros(Tag.ENDED_SINCE),
+                in.number(Tag.PAGE_CURSOR),
+                in.flag(Tag.LIST_OF_FILLS));
     }
 
     /** An empty page is one report that names no order. */

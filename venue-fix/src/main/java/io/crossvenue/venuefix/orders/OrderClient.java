@@ -23,6 +23,7 @@ public final class OrderClient {
     private final MassStatusCodec massStatus = new MassStatusCodec();
     private boolean loggedOn;
     private boolean givesLists;
+    private boolean listsFills;
     private boolean reduces;
     private boolean expiresImmediate;
     private long expiryStepMicros;
@@ -70,6 +71,11 @@ public final class OrderClient {
         return givesLists;
     }
 
+    /** Whether it offered to list the fills since a time. */
+    public boolean listsFills() {
+        return listsFills;
+    }
+
     /** Whether it offered to make an order smaller where it stands. */
     public boolean reduces() {
         return reduces;
@@ -115,6 +121,7 @@ public final class OrderClient {
         public void logon(FixFields logon) {
             long venueMicros = logon.micros(Tag.SENDING_TIME);
             givesLists = Dialect.givesLists(logon);
+            listsFills = logon.flag(Tag.LIST_OF_FILLS);
             reduces = Dialect.reduces(logon);
             expiryStepMicros = Dialect.expiryStepMicros(logon);
             expiresImmediate = Dialect.expiresImmediate(logon);

@@ -53,8 +53,13 @@ public sealed interface Request {
      * Asks for one page of the session's open orders, and of those that ended at or after {@code sinceMicros}.
      *
      * @param cursor 0 for the first page, and then what the page before gave
+     * @param ofFills the list has instead an entry for each fill since that time, which shows the fill's order
      */
-    record MassStatus(String id, long sinceMicros, long cursor) implements Request {}
+    record MassStatus(String id, long sinceMicros, long cursor, boolean ofFills) implements Request {
+        public MassStatus(String id, long sinceMicros, long cursor) {
+            this(id, sinceMicros, cursor, false);
+        }
+    }
 
     /**
      * Asks for one page of the busts and price corrections of the session's fills, oldest first.

@@ -22,7 +22,8 @@ public final class FinishedChildren {
     private static final long NONE = -1;
 
     private final ScratchFile file;
-    private final Map<String, Endings> bySession = new HashMap<>();
+    private final Map<String, ChildTimeline> bySession = new HashMap<>();
+    private final Map<String, ChildTimeline> fillsBySession = new HashMap<>();
     private long[] newest = {NONE};
     private long count;
 
@@ -49,11 +50,20 @@ public final class FinishedChildren {
                     out.putLong(newest[bucket]).putInt(child.id().hashCode()).putInt(length), child.id());
             history.pack(out);
         });
-        endings(child.session()).add(child);
+        endings(child.session()).add(child, history.endedMicros());
     }
 
-    public Endings endings(String session) {
-        return bySession.computeIfAbsent(session, unused -> new Endings(file));
+    /** Notes that the child, which may still be open, has traded. */
+    public void traded(VenueChild child, VenueFill fill) {
+        fills(child.session()).add(child, fill.atMicros());
+    }
+
+    public ChildTimeline fills(String session) {
+        return fillsBySession.computeIfAbsent(session, unused -> new ChildTimeline(file));
+    }
+
+    public ChildTimeline endings(String session) {
+        return bySession.computeIfAbsent(session, unused -> new ChildTimeline(file));
     }
 
     /** The latest child to finish with this id. */

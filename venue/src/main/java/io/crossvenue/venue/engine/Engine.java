@@ -6,8 +6,8 @@ import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
 import io.crossvenue.venue.book.Matcher;
 import io.crossvenue.venue.child.ChildHistory;
+import io.crossvenue.venue.child.ChildTimeline;
 import io.crossvenue.venue.child.CorrectionLog;
-import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.FinishedChildren;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
@@ -249,8 +249,12 @@ public final class Engine {
         return openBySession.computeIfAbsent(session, unused -> new TreeMap<>());
     }
 
-    Endings endingsOf(String session) {
+    ChildTimeline endingsOf(String session) {
         return finished.endings(session);
+    }
+
+    ChildTimeline fillsOf(String session) {
+        return finished.fills(session);
     }
 
     CorrectionLog corrections() {
@@ -322,6 +326,7 @@ public final class Engine {
                 .chargeMicros(context.settings().fee(), price, size, maker);
         VenueFill fill = new VenueFill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
+        finished.traded(child, fill);
         account.book(child.contract(), child.order().buy(), fill);
         recorder.fill(child, fill);
         corrector.filled(child, fill);

@@ -1,8 +1,8 @@
 package io.crossvenue.venue.engine;
 
 import io.crossvenue.venue.child.ChildHistory;
+import io.crossvenue.venue.child.ChildTimeline;
 import io.crossvenue.venue.child.CorrectionLog;
-import io.crossvenue.venue.child.Endings;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.record.Recorder;
@@ -66,17 +66,19 @@ public final class StatusStore {
     /**
      * One page of a session's children: the open ones by arrival, and then the finished ones as they ended, so that one
      * which ends between two pages is not missed. A positive cursor is the last arrival listed. A negative one is the
-     * complement of the next finished child's number.
+     * complement of the next finished child's number. A list of fills has no open part, and names a child for each fill.
      */
     public EngineReport list(String session, Request.MassStatus request) {
         recorder.massStatus(request, Reason.NONE);
         long now = context.clock().seal();
         long asOf = asOf(now);
         List<Reply.Listed> page = new ArrayList<>();
-        Endings endings = engine.endingsOf(session);
+        ChildTimeline timeline = request.ofFills() ? engine.fillsOf(session) : engine.endingsOf(session);
         long cursor = request.cursor();
         int room = Dialect.ORDERS_PER_PAGE;
-        if (cursor >= 0) {
+        if (cursor >= 0 && request.ofFills()) {
+            cursor = ~timeline.firstSince(request.sinceMicros());
+        } else if (cursor >= 0) {
             for (VenueChild child : engine.openOf(session).tailMap(cursor, false).values().stream()
                     .limit(room)
                     .toList()) {
@@ -85,13 +87,13 @@ public final class StatusStore {
                 room--;
             }
             // A child that ended after the as-of time was open then, however late a time the request gives.
-            cursor = room == 0 ? cursor : ~endings.firstSince(Math.min(request.sinceMicros(), asOf));
+            cursor = room == 0 ? cursor : ~timeline.firstSince(Math.min(request.sinceMicros(), asOf));
         }
         if (cursor < 0) {
-            List<Endings.Ending> ended = endings.from(~cursor, room);
+            List<ChildTimeline.Moment> ended = timeline.from(~cursor, room);
             ended.forEach(child -> add(page, child.id(), child.symbol(), child.buy(), asOf));
             long next = ~cursor + ended.size();
-            cursor = next < endings.count() ? ~next : 0;
+            cursor = next < timeline.count() ? ~next : 0;
         }
         return new EngineReport(new Reply.MassStatus(request.id(), now, asOf, page, cursor), NO_TERMS);
     }

@@ -166,6 +166,7 @@ public final class RecordReplay {
         lastFill = fill.number();
         VenueChild child = child(line);
         child.history().add(fill);
+        finished.traded(child, fill);
         account.book(child.contract(), child.order().buy(), fill);
     }
 

@@ -2,13 +2,10 @@ package io.crossvenue.router.shard.history;
 
 import static io.crossvenue.core.Time.MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ListPaceTest {
     private static final long SECOND_NS = 1_000 * MILLIS;
@@ -67,18 +64,6 @@ class ListPaceTest {
         assertThat(pace.due(24 * SECOND_NS, 39_999)).isFalse();
         assertThat(pace.due(SECOND_NS, 40_000)).isTrue();
         assertThat(pace.due(25 * SECOND_NS, 0)).isTrue();
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "Only a list of every open child shows it, and reading those takes the thread that trading needs",
-            withExceptions = MultipleFailuresError.class)
-    void aFillWhoseReportIsLostIsFoundWithinThreeSecondsInALargeBook() {
-        pace.began(0, 0);
-        pace.page(15_000, 15_000);
-        pace.ended(0);
-
-        assertSoftly(softly -> softly.assertThat(pace.due(3 * SECOND_NS, 0)).isTrue());
     }
 
     private static long sent(int perSec, long nowNs) {
