@@ -17,6 +17,9 @@ Only the last was built. Three things follow from it.
 - **A venue's word and an operator's are both kept.** A venue repeats its result at every reconnection, and with one value that would undo a correction.
 - **Orders do not wait for shard 0.** They end as soon as a book has a result.
 
+At first, removing a symbol dropped its venue's result unless the shard had seen that listing trade. The evidence reached the log up to two seconds late, so after a failover a true result could be dropped, and the contract traded again.
+Logging it sooner would only have narrowed that gap. The router no longer guesses whether a symbol was wrong: a result stays until an operator withdraws it.
+
 Retiring an open contract takes three steps: ask its shard, close it, and ask again. With one question, an order could enter and fill between the answer and the revision.
 
 ## An edit costs what it changes

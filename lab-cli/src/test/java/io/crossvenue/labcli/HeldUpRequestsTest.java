@@ -54,6 +54,7 @@ class HeldUpRequestsTest {
                     new Call("confirmListing", "", "C12 alder"),
                     new Call("patchContract", "{'listings':[{'venue':'alder','symbol':'C12','outcome':'no'}]}", "C12")),
             both("resolveContract", "{'payout':'1'}", "{'payout':'0'}", "C13"),
+            List.of(new Call("withdrawResults", "", "C13"), new Call("resolveContract", "{'payout':'0.5'}", "C13")),
             List.of(new Call("retireContract", "", "C14"), new Call("patchContract", "{'title':'later'}", "C14")),
             both("setListingTerms", "{'minSize':4}", "{'minSize':3}", LISTING),
             List.of(new Call("clearListingTerms", "", LISTING), new Call("setListingTerms", "{'minSize':2}", LISTING)),

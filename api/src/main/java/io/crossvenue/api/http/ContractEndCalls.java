@@ -34,7 +34,16 @@ final class ContractEndCalls {
                         .name()
                 : Payout.ALL_VENUES;
         Payout payout = new Payout(name, venue, body.limit("payout"), false, 0);
-        return editor.change(call, new DeskChange.Resolve(List.of(payout)))
+        return changeResults(call, name, new DeskChange.Resolve(List.of(payout)));
+    }
+
+    CompletableFuture<HttpAnswer> withdrawResults(HttpCall call) {
+        String name = call.path("contract");
+        return changeResults(call, name, new DeskChange.WithdrawResults(name));
+    }
+
+    private CompletableFuture<HttpAnswer> changeResults(HttpCall call, String name, DeskChange change) {
+        return editor.change(call, change)
                 .thenApply(desk ->
                         HttpAnswer.ok(DeskEditor.contract(desk, name), DeskJson.contract(desk, front.clockMicros())));
     }

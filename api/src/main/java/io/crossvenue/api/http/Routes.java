@@ -189,6 +189,7 @@ final class Routes {
                 bare(listings::confirmListing));
         ContractEndCalls ends = new ContractEndCalls(editor, apiThread.front());
         operator(POST, "/contracts/:contract/resolution", "resolveContract", ends::resolve);
+        operator(DELETE, "/contracts/:contract/resolution", "withdrawResults", bare(ends::withdrawResults));
         operator(DELETE, "/contracts/:contract", "retireContract", bare(ends::retire));
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
         AdjustmentCalls adjustments = new AdjustmentCalls(editor);

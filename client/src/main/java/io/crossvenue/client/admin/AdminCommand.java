@@ -30,6 +30,7 @@ import picocli.CommandLine.Command;
             ListingCommands.SetListing.class,
             ContractCommands.Confirm.class,
             ContractCommands.Resolve.class,
+            ContractCommands.Unresolve.class,
             ContractCommands.Retire.class,
             ListingCommands.Upload.class,
             TraderCommands.Traders.class,

@@ -1,6 +1,8 @@
 package io.crossvenue.client.admin;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.Printer;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +35,7 @@ final class ContractCommands {
 
     @Command(
             name = "resolve",
-            description = "Give or correct a contract's result. Its orders end, and it never trades again.")
+            description = "Give or correct a contract's result. Its orders end, and it takes no more.")
     static final class Resolve extends OperatorCommand {
         @Parameters(paramLabel = "CONTRACT", description = "Its name.")
         String contract;
@@ -56,9 +58,26 @@ final class ContractCommands {
                             "POST",
                             admin("contracts", contract, "resolution"),
                             body().put("payout", payout).put("venue", venue)),
-                    (out, saved) -> out.line(saved, "{name} is {state}.")
-                            .section("Results", saved.path("results"), "venue payout by at"));
+                    ContractCommands::results);
         }
+    }
+
+    @Command(
+            name = "unresolve",
+            description =
+                    "Withdraw operators' results for a contract, and those of venues whose symbols have been removed.")
+    static final class Unresolve extends OperatorCommand {
+        @Parameters(paramLabel = "CONTRACT", description = "Its name.")
+        String contract;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(api.call("DELETE", admin("contracts", contract, "resolution"), null), ContractCommands::results);
+        }
+    }
+
+    private static void results(Printer out, JsonNode contract) {
+        out.line(contract, "{name} is {state}.").section("Results", contract.path("results"), "venue payout by at");
     }
 
     @Command(

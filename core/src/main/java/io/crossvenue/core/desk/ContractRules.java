@@ -2,8 +2,6 @@ package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
-import java.util.List;
-import java.util.Objects;
 
 /** Whether new contracts, results and adjustments fit the desk. Shard 0's leader asks before it saves an operator's change. */
 public final class ContractRules {
@@ -19,21 +17,6 @@ public final class ContractRules {
                 .forEach(adjust -> adjust.rows().forEach(adjustment -> checkAdjustment(desk, adjustment)));
     }
 
-    /**
-     * The reported results that go with the symbols that this edit removes. A symbol that was listed by mistake may have had
-     * one, which must not close a live market for good. The contract's shard refuses the edit if the symbol has traded.
-     */
-    public static List<Payout> resultsDroppedBy(Desk desk, Contract next) {
-        Resolution resolution = desk.ends().resolution(next.name());
-        Contract old = resolution.isEmpty() ? null : desk.contract(next.name());
-        return old == null || ContractState.of(desk, old, 0) == ContractState.RESOLVED
-                ? List.of()
-                : resolution.words().stream()
-                        .filter(word -> word.reported()
-                                && !Objects.equals(old.symbolOn(word.venue()), next.symbolOn(word.venue())))
-                        .toList();
-    }
-
     private static void checkContract(Desk desk, Contract next) {
         String name = next.name();
         if (desk.ends().retired(name) != null) {
@@ -46,7 +29,7 @@ public final class ContractRules {
             throw new Refusal(
                     Refusal.Kind.CONFLICT,
                     name
-                            + " has a result, so it takes no new symbol; list the next market under a name of its own. If the result is that of a wrong symbol, remove the symbol first");
+                            + " has a result, so it takes no new symbol; list the next market under a name of its own. If the result is that of a wrong symbol, remove the symbol and run 'admin unresolve' first");
         }
     }
 

@@ -387,10 +387,13 @@ public final class Desk {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
-            put.contracts().forEach(this::dropResultsOfLostSymbols);
+
             contracts = contracts.with(put.contracts());
         } else if (change instanceof DeskChange.Resolve resolve) {
             ends = ends.resolving(resolve.rows(), atMicros);
+        } else if (change instanceof DeskChange.WithdrawResults withdraw) {
+            Contract contract = known("contract", this::contract, withdraw.contract());
+            ends = ends.dropping(contract.name(), word -> !word.reported() || contract.on(word.venue()) == null);
         } else if (change instanceof DeskChange.Retire retire) {
             retire(retire.rows(), atMicros);
         } else if (change instanceof DeskChange.FreeNames free) {
@@ -429,13 +432,6 @@ public final class Desk {
 
     private void changeVenue(String name, UnaryOperator<VenueTerms> change) {
         venues = with(venues, List.of(change.apply(known("venue", this::venue, name))), VenueTerms::name);
-    }
-
-    private void dropResultsOfLostSymbols(Contract next) {
-        List<Payout> dropped = ContractRules.resultsDroppedBy(this, next);
-        if (!dropped.isEmpty()) {
-            ends = ends.dropping(next.name(), dropped::contains);
-        }
     }
 
     private void retire(List<Retired> names, long atMicros) {

@@ -51,6 +51,9 @@ public sealed interface DeskChange {
         }
     }
 
+    /** Takes back operators' results for the contract, and those reported by venues that no longer list it. */
+    record WithdrawResults(String contract) implements DeskChange {}
+
     /** Takes these contracts out of the desk, with their results and kill switches, and keeps their names taken. */
     record Retire(List<Retired> rows) implements DeskChange, OfRows<Retired> {
         @Override

@@ -123,13 +123,17 @@ public final class DeskRepair {
         restoreRows("contract", DeskChange.PutContracts::new, contracts);
     }
 
-    /** Each word has its date, so the later of two stands. */
+    /** Each word has its date, so the later of two stands. A withdrawal since the fork is later than all lost words. */
     private void restoreResults() {
+        Set<String> withdrawn = DeskChanges.each(ordered, DeskChange.WithdrawResults.class)
+                .map(DeskChange.WithdrawResults::contract)
+                .collect(Collectors.toSet());
         restoreRows(
                 "result",
                 DeskChange.Resolve::new,
                 lost.ends().payouts().stream()
                         .filter(payout -> repaired.contract(payout.contract()) != null)
+                        .filter(payout -> !withdrawn.contains(payout.contract()))
                         .filter(payout ->
                                 kept.ends().resolution(payout.contract()).isNews(payout)));
     }

@@ -27,7 +27,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ContractLifeTest {
     private static final long RETENTION_MILLIS = 20_000;
@@ -162,10 +162,13 @@ class ContractLifeTest {
     }
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void aSymbolThatTradedCannotTakeItsResultAwayAndReopenTheContract(boolean failover) {
+    @CsvSource({"3000, false", "3000, true", "200, true"})
+    void removingASymbolNeverTakesItsResultAwayOrReopensTheContract(int tradedForMillis, boolean failover) {
         Routers two = Routers.withBirch(2, 1);
-        two.runFor(3_000);
+        two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("birch")))));
+        two.runFor(2_100);
+        two.ask(front -> front.change("ops", listAgain()));
+        two.runFor(tradedForMillis);
         two.play(new VenueEvent.Resolve("C0", BigDecimal.ONE));
         two.await(() -> !two.ask(Front::confirmDesk).ends().resolution("C0").isEmpty());
         if (failover) {
@@ -173,13 +176,18 @@ class ContractLifeTest {
             two.awaitReady();
         }
 
-        assertThat(refusal(two, front -> front.checkListings(List.of(onlyOn("birch")))))
-                .contains("alder has given its result");
-        two.ask(front -> front.checkListings(List.of(onlyOn("alder"))));
+        two.ask(front -> front.checkListings(List.of(onlyOn("birch"))));
+        Desk edited = two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("birch")))));
+
+        assertThat(edited.ends().resolution("C0").words())
+                .extracting(Payout::price)
+                .containsExactly(10_000);
+        assertThat(refusal(two, front -> front.submit(Routers.key("late"), Routers.buy(1))))
+                .contains("C0 is closed");
     }
 
     @Test
-    void aSymbolThatCameWithAResultCanBeRemoved() {
+    void theResultOfAWrongSymbolCanBeWithdrawnOnceTheSymbolIsRemoved() {
         Routers two = Routers.withBirch(2, 1);
         two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("alder")))));
         two.birch.loop().execute(() -> two.birch.play(new VenueEvent.Resolve("C0", BigDecimal.ONE)));
@@ -188,10 +196,25 @@ class ContractLifeTest {
         two.ask(front -> front.change("ops", listAgain()));
         two.await(() -> !two.ask(Front::confirmDesk).ends().resolution("C0").isEmpty());
 
+        two.ask(front -> front.change("ops", new DeskChange.WithdrawResults("C0")));
+        assertThat(two.ask(Front::confirmDesk).ends().resolution("C0").words()).hasSize(1);
+
         two.ask(front -> front.checkListings(List.of(onlyOn("alder"))));
         two.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyOn("alder")))));
 
+        two.ask(front -> front.change("ops", new DeskChange.WithdrawResults("C0")));
+
         assertThat(two.trade("again", 5).filled()).isEqualTo(5_00);
+    }
+
+    @Test
+    void anOperatorsResultCanBeWithdrawn() {
+        change(RESOLVE);
+        change(new DeskChange.WithdrawResults("C0"));
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        assertThat(routers.trade("again", 5).filled()).isEqualTo(5_00);
     }
 
     private static Contract onlyOn(String venue) {

@@ -6,15 +6,12 @@ import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.ledger.ContractUse;
-import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Holding;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -23,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * What only a contract's own shard can say of an edit, because it alone knows the orders, the positions and the books.
@@ -44,7 +40,7 @@ public final class ContractChecks {
     public void checkListings(Caller caller, List<Contract> proposed, Runnable passed) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
-        proposed.forEach(this::requireTrueResultsKept);
+
         List<String> newMarkets = proposed.stream()
                 .filter(contract -> market.keeps(contract.name()) && isAnotherMarket(contract))
                 .map(Contract::name)
@@ -73,25 +69,6 @@ public final class ContractChecks {
                                 ? Optional.empty()
                                 : use.position(name, stored).map(held -> held + "; resolve the contract first"))
                         .map(why -> name + " cannot retire while " + why));
-    }
-
-    /** Without its result the contract would trade again, and a position on that venue would have no payout. */
-    private void requireTrueResultsKept(Contract next) {
-        for (Payout result : ContractRules.resultsDroppedBy(ahead().desk(), next)) {
-            if (market.books(next.name()).stream()
-                    .anyMatch(book -> book.venue().equals(result.venue()) && hasTraded(book))) {
-                throw new Refusal(
-                        Refusal.Kind.CONFLICT,
-                        next.name() + " has been trading on " + result.venue() + ", and " + result.venue()
-                                + " has given its result, so that symbol stays until the contract is resolved");
-            }
-        }
-    }
-
-    /** The log speaks for a leader that has only ever seen the book closed. */
-    private boolean hasTraded(Book book) {
-        return Stream.of(Side.values()).anyMatch(side -> book.lastPrice(side) != 0)
-                || ahead().listingChecks().of(book.contract()).agreed().contains(LastMarket.mark(book.listing()));
     }
 
     /**
