@@ -32,7 +32,7 @@ import java.util.function.ObjLongConsumer;
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
 public final class DeskJson {
     public static final List<String> LIMIT_FIELDS =
-            List.of("orderSize", "orderValue", "distance", "position", "messagesPerSec", "children");
+            List.of("orderSize", "orderValue", "distance", "position", "messagesPerSec", "children", "enterWithinMs");
     private static final List<String> RATE_FIELDS = List.of("quadratic", "notional", "flat");
     private static final List<String> LISTING_FIELDS = List.of("venue", "symbol", "outcome");
     private static final int KEY_ID_LENGTH = 12;
@@ -62,7 +62,7 @@ public final class DeskJson {
                         body.numberOrWord("distance"),
                         body.numberOrWord("position"),
                         body.numberOrWord("messagesPerSec"),
-                        body.numberOrWord("children"))
+                        body.numberOrWord("children"), body.numberOrWord("enterWithinMs"))
                 .over(old);
     }
 
@@ -119,6 +119,7 @@ public final class DeskJson {
         limit(out, "position", limits.positionContracts(), out::number, spellNone);
         limit(out, "messagesPerSec", limits.messagesPerSec(), out::number, spellNone);
         limit(out, "children", limits.children(), out::number, spellNone);
+        limit(out, "enterWithinMs", limits.enterWithinMillis(), out::number, spellNone);
     }
 
     private static void limit(JsonOut out, String name, long value, ObjLongConsumer<String> write, boolean spellNone) {

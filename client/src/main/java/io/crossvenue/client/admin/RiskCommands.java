@@ -81,6 +81,10 @@ final class RiskCommands {
         @Nullable
         String children;
 
+        @Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
+        @Nullable
+        String enterWithinMs;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             JsonNode change = body().put("orderSize", orderSize)
@@ -88,7 +92,7 @@ final class RiskCommands {
                     .put("distance", distance)
                     .put("position", position)
                     .put("messagesPerSec", messagesPerSec)
-                    .put("children", children);
+                    .put("children", children).put("enterWithinMs", enterWithinMs);
             boolean changing = change.valueStream().anyMatch(value -> !value.isNull());
             if (trader == null) {
                 show(

@@ -11,6 +11,7 @@ import io.crossvenue.core.money.Sizes;
  * @param positionContracts net contracts held in one contract, long or short, were every open order on that side to fill
  * @param messagesPerSec submits and amendments on one shard
  * @param children for each parent
+ * @param enterWithinMillis every submit must have an {@code enterBy}, at most this far ahead
  */
 public record Limits(
         long orderContracts,
@@ -18,12 +19,18 @@ public record Limits(
         int distance,
         long positionContracts,
         int messagesPerSec,
-        int children) {
+        int children,
+        int enterWithinMillis) {
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
     public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
     /** The highest cap, and what an order with none is given at first. */
     public static final int CHILDREN_MAX = 5_000;
+
+    /** With no {@code enterBy} required. */
+    public Limits(long orderContracts, long orderValueMicros, int distance, long positionContracts, int messagesPerSec, int children) {
+        this(orderContracts, orderValueMicros, distance, positionContracts, messagesPerSec, children, 0);
+    }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
     public Limits checked() {
@@ -32,7 +39,7 @@ public record Limits(
                         && orderValueMicros >= 0
                         && distance >= 0
                         && positionContracts >= 0
-                        && messagesPerSec >= 0,
+                        && messagesPerSec >= 0 && enterWithinMillis >= 0,
                 "a limit must not be negative");
         Refusal.require(children >= 0 && children <= CHILDREN_MAX, "children must be from 0 to " + CHILDREN_MAX);
         return this;
@@ -62,6 +69,7 @@ public record Limits(
                 distance != 0 ? distance : desk.distance,
                 positionContracts != 0 ? positionContracts : desk.positionContracts,
                 messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
-                children != 0 ? children : desk.children);
+                children != 0 ? children : desk.children,
+ enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis);
     }
 }

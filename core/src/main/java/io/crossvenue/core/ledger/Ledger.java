@@ -419,6 +419,7 @@ public final class Ledger {
             throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
         }
         cancels.checkSubmit(key, terms, atMicros);
+        RiskCheck.enterBy(desk().limitsOf(key.trader()), terms, atMicros);
         ContractState.requireOpen(desk(), key.contract(), atMicros);
         RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
         if (terms.expiredAt(atMicros)) {

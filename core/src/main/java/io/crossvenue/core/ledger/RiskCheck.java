@@ -23,7 +23,22 @@ import io.crossvenue.core.order.Terms;
 
 /** The checks that every replica makes on a new order, an amendment and an intent. Each throws a {@link Refusal}. */
 public final class RiskCheck {
+    /** A client counts its {@code enterBy} from its own reading of the routers' time, which can be this far ahead. */
+    private static final long CLIENT_CLOCK_MICROS = 1_000_000;
+
     private RiskCheck() {}
+
+    /** For a new order alone. A quote has no {@code enterBy}, and an amended order's has passed. */
+    static void enterBy(Limits limits, Terms terms, long atMicros) {
+        long deadline = terms.options().deadlineMicros();
+        int within = limits.enterWithinMillis();
+        if (within != 0 && (deadline == 0 || deadline - atMicros > within * 1_000L + CLIENT_CLOCK_MICROS)) {
+            throw new Refusal(
+                    RefusalCode.ENTER_BY_LIMIT,
+                    "the desk requires " + (terms.options().fix() == null ? "an enterBy" : "a ValidUntilTime(62)")
+                            + " at most " + within + " ms ahead");
+        }
+    }
 
     /** {@code replaced} is the number of the order being amended, or 0. */
     public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {

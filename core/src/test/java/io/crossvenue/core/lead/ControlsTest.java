@@ -1,5 +1,9 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.OrderOptions;
+import java.util.function.LongFunction;
+
 import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
 import static io.crossvenue.core.order.ChildState.FILLED;
@@ -98,6 +102,23 @@ class ControlsTest {
         shard.cancel(order);
 
         assertThat(shard.ledger.orders().all()).extracting(Order::status).containsExactly(Status.CANCELLING);
+    }
+
+    @Test
+    void aDeskCanRequireAnEnterByThatIsNotFarAhead() {
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 10_000)));
+        Terms bid = new Terms(Side.BUY, Outcome.YES, 10_00, 1_000, GTC, 0);
+        LongFunction<Terms> within =
+                millis -> bid.with(OrderOptions.NONE.withEnterByMicros(shard.time.wallMicros() + millis * 1_000));
+
+        for (Terms refused : List.of(bid, within.apply(12_000))) {
+            assertThatThrownBy(() -> shard.submit(refused))
+                    .hasFieldOrPropertyWithValue("code", RefusalCode.ENTER_BY_LIMIT)
+                    .hasMessageContaining("an enterBy at most 10000 ms ahead");
+        }
+        long order = shard.submit(within.apply(10_000));
+
+        assertThat(shard.ledger.orders().all()).extracting(Order::number).containsExactly(order);
     }
 
     @Test
