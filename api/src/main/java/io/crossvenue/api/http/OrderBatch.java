@@ -1,5 +1,7 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ApiThread;
+
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;
@@ -31,18 +33,27 @@ final class OrderBatch {
 
     private final Front front;
     private final Capacity.Pool requests;
+    private final CancelTurns turns;
 
     /** A change that has been read, and not yet sent. */
     private record Change(
             Function<Timing, CompletableFuture<Front.Accepted>> send, ToIntFunction<Front.Accepted> status) {}
 
-    OrderBatch(Front front, Capacity.Pool requests) {
+    OrderBatch(ApiThread apiThread, Capacity.Pool requests) {
         this.requests = requests;
-        this.front = front;
+        front = apiThread.front();
+        turns = new CancelTurns(apiThread.loop());
+    }
+
+    CompletableFuture<HttpAnswer> send(HttpCall call) {
+        return turns.inTurn(call.trader().name(), () -> sendNow(call));
     }
 
     /** All of the body is read first, so that bad input changes nothing. */
-    CompletableFuture<HttpAnswer> send(HttpCall call) {
+    private CompletableFuture<HttpAnswer> sendNow(HttpCall call) {
+        if (!call.keyValidIn(front.desk())) {
+            throw new Problem(Problem.HttpCode.BAD_KEY, "the key was revoked while the batch waited for its turn");
+        }
         JsonFields body = call.body("cancel", "amend", "submit");
         Trader trader = call.trader();
         List<Change> cancels = read(body, "cancel", List.of("orderId"), item -> cancel(trader, item));
@@ -67,7 +78,8 @@ final class OrderBatch {
             changes.replaceAll(
                     (name, list) -> name.equals("cancel") ? list : Collections.nCopies(list.size(), refused));
         }
-        return start(call, changes, giveBack);
+        Runnable ended = turns.began(trader.name(), cancels.size());
+        return start(call, changes, giveBack).whenComplete((answer, failure) -> ended.run());
     }
 
     /** Returns what gives its place back. Cancels need none, and go ahead even if the rest is refused. */

@@ -126,7 +126,7 @@ final class Routes {
                 "/v1/leases/:name",
                 new Operation("renewLease", Access.TRADER, null, BODY_BYTES_MAX, cancels::renewLease));
         trader(PATCH, "/v1/orders/:orderId", "amendOrder", orders::amend);
-        OrderBatch batch = new OrderBatch(apiThread.front(), capacity.requests());
+        OrderBatch batch = new OrderBatch(apiThread, capacity.requests());
         add(POST, "/v1/batch", new Operation("sendBatch", Access.TRADER, null, BODY_BYTES_MAX, batch::send));
         trader(GET, "/v1/orders/:orderId/explanation", "explainOrder", orders::explain);
         trader(GET, "/v1/books/:contract", "getBook", market::book);

@@ -86,7 +86,7 @@ class CancelAllTest {
     }
 
     @Test
-    void aFullLineOfNarrowCancelsRefusesNeitherARepeatNorACancelOfAll() {
+    void aFullLineOfNarrowCancelsRefusesOnlyOneThatSelectsNoOrder() {
         restMany(600);
         OrderSelection bids = new OrderSelection("ann", "", Side.BUY, "", "");
         long first = nowMicros() - 100_000;
@@ -97,14 +97,18 @@ class CancelAllTest {
                 LongStream.rangeClosed(0, room).mapToObj(cancelBids).toList();
         CompletableFuture<?> repeatOfSaved = cancelBids.apply(0);
         CompletableFuture<?> repeatOfWaiting = cancelBids.apply(room - 1);
+        CompletableFuture<?> merged = cancelBids.apply(room + 1);
+        CompletableFuture<?> ofNone = routers.send(front -> front.cancelAll(new OrderSelection("ann", "", Side.SELL, "", ""), front.now()));
 
         routers.ask(front -> front.cancelAll(ALL, front.now()));
         routers.result(repeatOfSaved);
 
-        assertThat(routers.refused(answers.get(room)).code()).isEqualTo(RefusalCode.TOO_MANY);
+        assertThat(routers.refused(ofNone).code()).isEqualTo(RefusalCode.TOO_MANY);
         assertThat(answers.get(room - 1)).isNotDone();
         routers.result(repeatOfWaiting);
         routers.result(answers.get(room - 1));
+        routers.result(answers.get(room));
+        routers.result(merged);
         routers.await(() -> routers.liveAtVenue() == 0);
     }
 

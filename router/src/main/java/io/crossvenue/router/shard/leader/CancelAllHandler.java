@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.HashMap;
+
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -33,7 +35,10 @@ public final class CancelAllHandler {
     /** Of a waiting cancel's attempts, the latest are answered. The callers of the others have given up. */
     private static final int ATTEMPTS_KEPT = 4;
 
-    /** For each line. It is more than the connections that one trader may have on a router. */
+    /**
+     * A line that is this long grows by only one cancel for each selection that has orders, so those orders bound it. FIX
+     * sessions bound their own cancels.
+     */
     public static final int WAITING_MAX = 20_000;
 
     private static final long LOOK_NS = 2 * Time.MILLIS;
@@ -41,6 +46,9 @@ public final class CancelAllHandler {
     private final RouterContext context;
     private final LeaderTerm term;
     private final Map<Line, Map<Request, Waiting>> waiting = new LinkedHashMap<>();
+
+    /** Only for the lines that are full. */
+    private final Map<Line, OpenSelections> selections = new HashMap<>();
 
     /** A trader's cancels of all its orders wait apart, so that no number of narrower ones delays or refuses them. */
     private record Line(String trader, boolean ofAll) {}
@@ -89,12 +97,31 @@ public final class CancelAllHandler {
         }
         Map<Request, Waiting> own = waiting.computeIfAbsent(line, first -> new LinkedHashMap<>());
         Request request = new Request(call.orders(), date.source(), date.sequence());
-        if (own.size() >= WAITING_MAX && !own.containsKey(request)) {
-            throw new Refusal(RefusalCode.TOO_MANY, WAITING_MAX + " of your cancel-alls already wait for their turn");
+        if (own.size() >= WAITING_MAX && !own.containsKey(request) && call.name().equals(CancelAllBars.RequestName.NONE)) {
+            merge(line, own, caller, call, date);
+            return;
         }
         Deque<Caller> callers =
                 own.computeIfAbsent(request, first -> new Waiting(call, date, new ArrayDeque<>(1))).callers;
         if (callers.size() == ATTEMPTS_KEPT) {
+            callers.remove();
+        }
+        callers.add(caller);
+    }
+
+    /** Of two cancels with one selection, the later stops and bars all that the earlier does, so it is saved for both. */
+    private void merge(Line line, Map<Request, Waiting> own, Caller caller, Call.CancelAll call, ChangeDate date) {
+        if (!selections.computeIfAbsent(line, full -> new OpenSelections()).anyOrderIn(call.orders(), term.leader.ahead())) {
+            throw new Refusal(
+                    RefusalCode.TOO_MANY,
+                    "this selects no open order, and " + WAITING_MAX + " of your cancel-alls already wait for their turn");
+        }
+        Deque<Caller> callers = own.merge(
+                        new Request(call.orders(), 0, 0),
+                        new Waiting(call, date, new ArrayDeque<>(1)),
+                        (old, unused) -> old.date.latestMicros() >= date.latestMicros() ? old : new Waiting(call, date, old.callers))
+                .callers;
+        if (callers.size() == WAITING_MAX) {
             callers.remove();
         }
         callers.add(caller);
@@ -110,6 +137,7 @@ public final class CancelAllHandler {
             }
         });
         waiting.values().removeIf(Map::isEmpty);
+        selections.keySet().removeIf(line -> waiting.getOrDefault(line, Map.of()).size() < WAITING_MAX / 2);
         if (!waiting.isEmpty()) {
             term.after(LOOK_NS, this::serveWaiting);
         }

@@ -1,0 +1,33 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.order.Order;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Tells whether a cancel-all selects any of one trader's open orders, while looking at each order only once. Orders that have ended since still count. */
+final class OpenSelections {
+    private final Set<OrderSelection> selecting = new HashSet<>();
+    private long throughNumber;
+
+    boolean anyOrderIn(OrderSelection selection, Ledger ledger) {
+        ledger.orders()
+                .indexesOf(selection.trader())
+                .below(Long.MAX_VALUE, true)
+                .takeWhile(order -> order.number() > throughNumber)
+                .forEach(this::add);
+        throughNumber = ledger.lastNumber();
+        return selecting.contains(selection);
+    }
+
+    private void add(Order order) {
+        for (String contract : List.of("", order.key().contract())) {
+            for (String account : List.of("", order.terms().options().account())) {
+                selecting.add(new OrderSelection(order.key().trader(), contract, null, account, ""));
+                selecting.add(new OrderSelection(order.key().trader(), contract, order.terms().side(), account, ""));
+            }
+        }
+    }
+}
