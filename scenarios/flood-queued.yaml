@@ -1,5 +1,5 @@
 # flood.yaml, with traders who never drop an order. They queue it, try every router, and repeat it while its outcome is unknown.
-# It fails the audit on a machine that cannot refuse them as fast as they send: see "Overload" in docs/scale.md.
+# On a machine that cannot refuse them as fast as they send, their repeats are dismissed: see "Overload" in docs/scale.md.
 warmupSec: 30
 durationSec: 25
 market: {updatesPerSec: 20000}

@@ -37,7 +37,8 @@ public final class DeskCsv {
             "distance",
             "position",
             "messagesPerSec",
-            "children", "enterWithinMs");
+            "children",
+            "enterWithinMs");
 
     /** What spreadsheets, databases and people put in a cell that has no value. */
     private static final Pattern NO_VALUE =
@@ -190,7 +191,8 @@ public final class DeskCsv {
                 limit(row, "distance", false),
                 limit(row, "position", true),
                 limit(row, "messagesPerSec", true),
-                limit(row, "children", true), limit(row, "enterWithinMs", true));
+                limit(row, "children", true),
+                limit(row, "enterWithinMs", true));
     }
 
     private static @Nullable String limit(Sheet.Row row, String column, boolean whole) {

@@ -19,4 +19,14 @@ public final class Fingerprint {
         UUID digest = UUID.nameUUIDFromBytes(bytes);
         return digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
     }
+
+    /** Far cheaper than a digest. It has no families of colliding texts that a program could run into, but one could be made to collide. */
+    public static long quick(long seed, String text) {
+        long hash = seed;
+        for (int i = 0; i < text.length(); i++) {
+            hash = (hash + text.charAt(i)) * 0x9E3779B97F4A7C15L;
+            hash ^= hash >>> 32;
+        }
+        return hash;
+    }
 }

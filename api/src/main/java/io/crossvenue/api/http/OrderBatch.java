@@ -1,7 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.OrderJson;

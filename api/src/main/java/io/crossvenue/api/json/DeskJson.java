@@ -62,7 +62,8 @@ public final class DeskJson {
                         body.numberOrWord("distance"),
                         body.numberOrWord("position"),
                         body.numberOrWord("messagesPerSec"),
-                        body.numberOrWord("children"), body.numberOrWord("enterWithinMs"))
+                        body.numberOrWord("children"),
+                        body.numberOrWord("enterWithinMs"))
                 .over(old);
     }
 

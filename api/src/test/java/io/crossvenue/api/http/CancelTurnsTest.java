@@ -1,13 +1,13 @@
 package io.crossvenue.api.http;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-
-import static org.assertj.core.api.Assertions.assertThat;
 
 class CancelTurnsTest {
     private static final int BATCH = 100;
@@ -17,7 +17,8 @@ class CancelTurnsTest {
 
     @Test
     void manyBatchesAllGoAFewAtATimeAndHoldUpNoOtherTrader() {
-        List<CompletableFuture<Boolean>> many = IntStream.range(0, 600).mapToObj(n -> send("ann")).toList();
+        List<CompletableFuture<Boolean>> many =
+                IntStream.range(0, 600).mapToObj(n -> send("ann")).toList();
         assertThat(underWay).hasSize(CancelTurns.UNDER_WAY_MAX / BATCH);
 
         assertThat(send("bob")).isDone();

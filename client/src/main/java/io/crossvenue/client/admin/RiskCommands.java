@@ -92,7 +92,8 @@ final class RiskCommands {
                     .put("distance", distance)
                     .put("position", position)
                     .put("messagesPerSec", messagesPerSec)
-                    .put("children", children).put("enterWithinMs", enterWithinMs);
+                    .put("children", children)
+                    .put("enterWithinMs", enterWithinMs);
             boolean changing = change.valueStream().anyMatch(value -> !value.isNull());
             if (trader == null) {
                 show(

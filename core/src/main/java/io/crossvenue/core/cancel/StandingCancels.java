@@ -4,23 +4,63 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
 
-/** A ledger's bars and leases. Only commands may change them. */
-public record StandingCancels(CancelAllBars cancelAlls, IdBars ids, Leases leases) {
+/** A ledger's bars, dismissed ids and leases. Only commands may change them. */
+public final class StandingCancels {
+    private final CancelAllBars cancelAlls;
+    private final IdBars ids;
+    private final Leases leases;
+    private DismissedIds dismissed;
+
     /** As a snapshot stores them. */
-    public record State(List<CancelAllBars.Bar> cancelAlls, List<IdBars.Bar> ids, List<Lease> leases) {
-        public static final State NONE = new State(List.of(), List.of(), List.of());
+    public record State(
+            List<CancelAllBars.Bar> cancelAlls, List<IdBars.Bar> ids, List<Lease> leases, DismissedIds dismissed) {
+        public static final State NONE = new State(List.of(), List.of(), List.of(), DismissedIds.NONE);
     }
 
     public StandingCancels(State stored) {
-        this(new CancelAllBars(stored.cancelAlls), new IdBars(stored.ids), new Leases(stored.leases));
+        cancelAlls = new CancelAllBars(stored.cancelAlls);
+        ids = new IdBars(stored.ids);
+        leases = new Leases(stored.leases);
+        dismissed = stored.dismissed;
     }
 
     public State state() {
-        return new State(cancelAlls.all(), ids.all(), leases.all());
+        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed);
     }
 
-    /** Throws a {@code Refusal} if a new order's id is barred, or its lease is not live. Its date is for the leader to judge. */
+    public CancelAllBars cancelAlls() {
+        return cancelAlls;
+    }
+
+    public IdBars ids() {
+        return ids;
+    }
+
+    public Leases leases() {
+        return leases;
+    }
+
+    public DismissedIds dismissed() {
+        return dismissed;
+    }
+
+    public void dismiss(List<Long> fingerprints, long untilMicros) {
+        dismissed = dismissed.plus(fingerprints, untilMicros);
+    }
+
+    /** Returns whether anything had had its time. */
+    public boolean forgetOld(long atMicros) {
+        int generations = dismissed.generations().size();
+        dismissed = dismissed.keptAt(atMicros);
+        boolean anyCancelAll = cancelAlls.forgetOld(atMicros);
+        return ids.forgetOld(atMicros)
+                || anyCancelAll
+                || dismissed.generations().size() < generations;
+    }
+
+    /** Throws a {@code Refusal} if a new order's id is barred or dismissed, or its lease is not live. Its date is for the leader to judge. */
     public void checkSubmit(OrderKey key, Terms terms, long atMicros) {
+        dismissed.requireNone(key);
         ids.requireNone(key, atMicros);
         leases.requireLive(key, terms);
     }

@@ -28,7 +28,13 @@ public record Limits(
     public static final int CHILDREN_MAX = 5_000;
 
     /** With no {@code enterBy} required. */
-    public Limits(long orderContracts, long orderValueMicros, int distance, long positionContracts, int messagesPerSec, int children) {
+    public Limits(
+            long orderContracts,
+            long orderValueMicros,
+            int distance,
+            long positionContracts,
+            int messagesPerSec,
+            int children) {
         this(orderContracts, orderValueMicros, distance, positionContracts, messagesPerSec, children, 0);
     }
 
@@ -39,7 +45,8 @@ public record Limits(
                         && orderValueMicros >= 0
                         && distance >= 0
                         && positionContracts >= 0
-                        && messagesPerSec >= 0 && enterWithinMillis >= 0,
+                        && messagesPerSec >= 0
+                        && enterWithinMillis >= 0,
                 "a limit must not be negative");
         Refusal.require(children >= 0 && children <= CHILDREN_MAX, "children must be from 0 to " + CHILDREN_MAX);
         return this;
@@ -70,6 +77,6 @@ public record Limits(
                 positionContracts != 0 ? positionContracts : desk.positionContracts,
                 messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
                 children != 0 ? children : desk.children,
- enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis);
+                enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis);
     }
 }

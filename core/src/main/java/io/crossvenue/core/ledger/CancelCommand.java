@@ -3,11 +3,13 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.cancel.CancelAllBars;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
+import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.order.OrderKey;
+import java.util.List;
 
-/** The commands by which a trader cancels orders that it does not name by their {@code orderId}. */
+/** The commands that cancel orders, or keep them out, without naming their {@code orderId}. */
 public sealed interface CancelCommand extends Command {
     /** The open orders are stopped in slices, as for a kill switch. A repeat changes nothing. */
     record CancelAll(MassCancel cancel, ChangeDate date, RequestName name) implements CancelCommand {
@@ -32,12 +34,20 @@ public sealed interface CancelCommand extends Command {
         }
     }
 
+    /** No order has a key with one of these fingerprints, and none may enter until the time given. See {@link DismissedIds}. */
+    record DismissIds(List<Long> fingerprints, long untilMicros) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.cancels().dismiss(fingerprints, untilMicros);
+            return true;
+        }
+    }
+
     /** Frees the memory of the bars that have had their time. */
     record ForgetOldBars() implements CancelCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            boolean cancelAlls = ledger.cancels().cancelAlls().forgetOld(atMicros);
-            return ledger.cancels().ids().forgetOld(atMicros) || cancelAlls;
+            return ledger.cancels().forgetOld(atMicros);
         }
     }
 

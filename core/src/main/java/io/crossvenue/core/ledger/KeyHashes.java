@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.order.OrderKey;
 
 /**
@@ -23,15 +24,8 @@ final class KeyHashes {
         size = other.size;
     }
 
-    /** Unlike {@link String#hashCode}, it has no families of colliding ids that a program could run into. */
     static long of(OrderKey key) {
-        long hash = key.contract().hashCode();
-        String id = key.clientOrderId();
-        for (int i = 0; i < id.length(); i++) {
-            hash = (hash + id.charAt(i)) * 0x9E3779B97F4A7C15L;
-            hash ^= hash >>> 32;
-        }
-        return hash;
+        return Fingerprint.quick(key.contract().hashCode(), key.clientOrderId());
     }
 
     /** The highest number with this hash that is below the one given, or 0. */

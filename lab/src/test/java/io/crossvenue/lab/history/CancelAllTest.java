@@ -98,7 +98,8 @@ class CancelAllTest {
         CompletableFuture<?> repeatOfSaved = cancelBids.apply(0);
         CompletableFuture<?> repeatOfWaiting = cancelBids.apply(room - 1);
         CompletableFuture<?> merged = cancelBids.apply(room + 1);
-        CompletableFuture<?> ofNone = routers.send(front -> front.cancelAll(new OrderSelection("ann", "", Side.SELL, "", ""), front.now()));
+        CompletableFuture<?> ofNone =
+                routers.send(front -> front.cancelAll(new OrderSelection("ann", "", Side.SELL, "", ""), front.now()));
 
         routers.ask(front -> front.cancelAll(ALL, front.now()));
         routers.result(repeatOfSaved);

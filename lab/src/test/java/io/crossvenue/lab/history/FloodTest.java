@@ -5,10 +5,12 @@ import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -17,8 +19,10 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -29,6 +33,7 @@ class FloodTest {
             "FLOODED: shard 0 has more new orders than it can take, and you have had your share";
 
     private final Routers routers = Routers.trading(1);
+    private int floods;
 
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
@@ -39,6 +44,59 @@ class FloodTest {
     @Test
     void aNewLeadersBacklogIsRefusedOnlyForItsTradersRate() {
         flood(7_000, "TOO_FAST: message rate is over the limit of 2000 a second");
+    }
+
+    @Test
+    void anOrderThatAFloodKeepsRefusingIsDismissedForGoodAndNoOtherIs() {
+        Terms dated = buy(1).with(OrderOptions.NONE.withEnterByMicros(
+                routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 600_000_000));
+        routers.trade("archived", 1);
+        behindAFlood(Map.of());
+        Map<String, Terms> repeated = Map.of("doubted", buy(1), "dated", dated, "archived", buy(1));
+        routers.runFor(60_000);
+        assertThat(behindAFlood(repeated).values()).containsOnly(RefusalCode.FLOODED);
+        routers.runFor(5_000);
+
+        // The leader learns from the first of these that clients keep repeating.
+        assertThat(behindAFlood(repeated).values()).containsOnly(RefusalCode.FLOODED);
+        routers.runFor(200);
+        Map<String, Terms> withNew = new HashMap<>(repeated);
+        withNew.put("new", buy(1));
+        assertThat(behindAFlood(withNew))
+                .containsOnly(
+                        entry("doubted", RefusalCode.NEVER_ENTERED),
+                        entry("dated", RefusalCode.FLOODED),
+                        entry("archived", RefusalCode.FLOODED),
+                        entry("new", RefusalCode.FLOODED));
+
+        routers.leader().host.kill();
+        routers.leader();
+        routers.runFor(3_000);
+        assertThat(routers.refused(routers.send(front -> front.submit(key("doubted"), buy(1))))
+                        .code())
+                .isEqualTo(RefusalCode.NEVER_ENTERED);
+        assertThat(routers.ask(front -> front.submit(key("new"), buy(1))).changed())
+                .isTrue();
+        assertThat(routers.ask(front -> front.submit(key("dated"), dated)).changed())
+                .isTrue();
+    }
+
+    /** Sends these orders, by their ids, after so many others that they are refused. */
+    private Map<String, RefusalCode> behindAFlood(Map<String, Terms> orders) {
+        String prefix = "flood" + floods++ + "-";
+        Map<String, CompletableFuture<?>> answers = new TreeMap<>();
+        routers.result(routers.leader().send(front -> {
+            IntStream.range(0, 12_000)
+                    .mapToObj(i -> front.submit(key(prefix + i), buy(1)))
+                    .forEach(ignored -> {});
+            new TreeMap<>(orders)
+                    .forEach((id, terms) ->
+                            answers.put(id, front.submit(key(id), terms).copy()));
+            return CompletableFuture.completedFuture(true);
+        }));
+        return answers.keySet().stream()
+                .collect(Collectors.toMap(
+                        id -> id, id -> routers.refused(answers.get(id)).code()));
     }
 
     private void flood(int orders, String refusal) {

@@ -42,6 +42,13 @@ public sealed interface Call {
     record RuleOut(
             OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) implements Call {}
 
+    /**
+     * Submits with no {@code enterBy} that a flood has refused. Answered with {@link Notice.Dismissed}.
+     *
+     * @param waiting their callers have yet to be told, so they can be told that the refusal is final
+     */
+    record TurnedAway(List<OrderKey> keys, boolean waiting) implements Call {}
+
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Cancel(String owner, OrderRef order, @Nullable String cancelId) implements Call, Write {}
 

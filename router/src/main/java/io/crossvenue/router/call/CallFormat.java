@@ -19,6 +19,7 @@ final class CallFormat {
     private static final int SHOW_DESK = 5;
     private static final int ABANDON = 6;
     private static final int SAVE_SESSIONS = 7;
+    private static final int TURNED_AWAY = 8;
 
     private CallFormat() {}
 
@@ -43,6 +44,8 @@ final class CallFormat {
             out.code(ABANDON);
         } else if (call instanceof Call.SaveSessions save) {
             out.code(SAVE_SESSIONS).list(save.sessions(), SessionFormat::write);
+        } else if (call instanceof Call.TurnedAway away) {
+            out.code(TURNED_AWAY).list(away.keys(), RequestFormat::key).flag(away.waiting());
         } else {
             return false;
         }
@@ -77,6 +80,7 @@ final class CallFormat {
             case READ_INDEX -> new Call.ReadIndex();
             case SHOW_DESK -> new Call.ShowDesk();
             case SAVE_SESSIONS -> new Call.SaveSessions(in.list(SessionFormat::read));
+            case TURNED_AWAY -> new Call.TurnedAway(in.list(RequestFormat::key), in.flag());
             case ABANDON -> new Call.Abandon();
             default -> throw new EncodingException("a call is unknown");
         };

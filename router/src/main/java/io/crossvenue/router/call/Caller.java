@@ -68,20 +68,25 @@ public final class Caller {
 
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     public void checkKey(Desk committed) {
-        DeskVersion seen = envelope.desk();
-        if (committed.revokedUnseen(by(), envelope.stopTokens())) {
+        if (keyMayBeRevoked(by(), committed)) {
             throw keysChanged();
+        }
+    }
+
+    /** Whether this trader's keys have changed in a way of which the calling front had not heard. */
+    public boolean keyMayBeRevoked(String trader, Desk committed) {
+        DeskVersion seen = envelope.desk();
+        if (committed.revokedUnseen(trader, envelope.stopTokens())) {
+            return true;
         } else if (envelope.call() instanceof Call.TakeStop && seen.revision() > committed.revision()) {
-            return; // A stop does not wait for this shard to catch up, and the front knows better.
-        } else if (by().isEmpty()
+            return false; // A stop does not wait for this shard to catch up, and the front knows better.
+        } else if (trader.isEmpty()
                 || seen.equals(committed.version())
-                || (seen.revision() == 0 && committed.trader(by()) == null)) {
-            return; // The last is a router's call in its own name.
+                || (seen.revision() == 0 && committed.trader(trader) == null)) {
+            return false; // The last is a router's call in its own name.
         }
         List<Revision> unseen = committed.past().since(seen);
-        if (unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), by()))) {
-            throw keysChanged();
-        }
+        return unseen == null || unseen.stream().anyMatch(each -> DeskChanges.mayRevoke(each.change(), trader));
     }
 
     public static Refusal keysChanged() {

@@ -96,4 +96,11 @@ public sealed interface Notice {
 
     /** The leader had no time for this new order, which saved nothing. The front should send fewer. */
     record Shed(long id) implements Notice {}
+
+    /**
+     * The places, in a {@link Call.TurnedAway}, of the submits that made no order and never will.
+     *
+     * @param anyOverdue some of them have been refused for long enough to be dismissed, so later callers should wait for the verdict
+     */
+    record Dismissed(long id, List<Integer> places, boolean anyOverdue) implements Notice {}
 }

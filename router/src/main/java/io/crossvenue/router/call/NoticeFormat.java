@@ -16,6 +16,7 @@ final class NoticeFormat {
     private static final int DESK_AT = 6;
     private static final int SHED = 7;
     private static final int REFUSED = 8;
+    private static final int DISMISSED = 9;
 
     private NoticeFormat() {}
 
@@ -42,6 +43,10 @@ final class NoticeFormat {
             out.code(SHED);
         } else if (notice instanceof Notice.Refused refused) {
             out.code(REFUSED).text(refused.code().name()).text(refused.detail());
+        } else if (notice instanceof Notice.Dismissed dismissed) {
+            out.code(DISMISSED)
+                    .list(dismissed.places(), (to, place) -> to.number(place))
+                    .flag(dismissed.anyOverdue());
         } else {
             return false;
         }
@@ -57,6 +62,7 @@ final class NoticeFormat {
             case CHANGES -> new Notice.Changes(id, in.list(OrderFormat::read), in.number(), in.flag());
             case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
+            case DISMISSED -> new Notice.Dismissed(id, in.list(ByteReader::intNumber), in.flag());
             case SHED -> new Notice.Shed(id);
             case REFUSED -> new Notice.Refused(id, RefusalCode.valueOf(in.text()), in.text());
             default -> throw new EncodingException("a notice is unknown");

@@ -4,6 +4,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
@@ -15,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +38,10 @@ final class LeaderCalls {
     private final Map<Long, Pending<?>> pending = new LinkedHashMap<>();
     private final Throttle throttle;
     private final Refusal overloaded;
+    private final Refusal dismissed = DismissedIds.refusal();
+    private final FloodRefusals floodRefusals;
     private int submits;
+    private int cancels;
     private long leaderlessSinceNs;
     private boolean checking;
 
@@ -61,6 +66,10 @@ final class LeaderCalls {
             return envelope.call() instanceof Call.Submit;
         }
 
+        boolean isCancel() {
+            return cancels(envelope.call());
+        }
+
         void complete(Notice notice) {
             answer.complete(result.apply(notice));
         }
@@ -75,6 +84,10 @@ final class LeaderCalls {
         throttle = new Throttle(loop.nowNs());
         overloaded = new Refusal(
                 Kind.FLOODED, "shard " + shard + " has more new orders than it can take, and you have had your share");
+        floodRefusals = new FloodRefusals(
+                loop::nowNs,
+                (task, delayNs) -> loop.schedule(delayNs, task),
+                refused -> call("", refused, Notice.Dismissed.class::cast));
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Function<Notice, T> result) {
@@ -93,9 +106,15 @@ final class LeaderCalls {
         Pending<T> sent;
         try {
             CallEncoder.check(call);
-            Refusal noRoom = noRoom(call, nowNs);
+            Refusal noRoom = noRoom(call);
             if (noRoom != null) {
                 return CompletableFuture.failedFuture(noRoom);
+            } else if (call instanceof Call.Submit submit
+                    && !throttle.admits(submit.key().trader(), submits, nowNs)) {
+                host.count(RouterEvent.OVERLOADED);
+                CompletableFuture<T> refused = new CompletableFuture<>();
+                turnAway(submit, refused::completeExceptionally);
+                return refused;
             }
             sent = new Pending<>(envelope, nowNs, result);
         } catch (Refusal invalid) {
@@ -103,39 +122,45 @@ final class LeaderCalls {
         }
         pending.put(envelope.id(), sent);
         submits += sent.isSubmit() ? 1 : 0;
+        cancels += sent.isCancel() ? 1 : 0;
         send(sent);
         checkSoon();
         return sent.answer;
     }
 
-    private @Nullable Refusal noRoom(Call call, long nowNs) {
-        if (pending.size() >= room(call)) {
+    /** A cancel is never refused for room, and takes none. Each connection bounds its own, by waiting before it sends more. */
+    private @Nullable Refusal noRoom(Call call) {
+        if (!cancels(call) && pending.size() - cancels >= room(call)) {
             host.count(RouterEvent.OVERLOADED);
             return new Refusal(RefusalCode.NO_CAPACITY, "this router has too many calls waiting for shard " + shard);
-        } else if (givenUp()) {
-            return noLeader();
-        } else if (call instanceof Call.Submit submit
-                && !throttle.admits(submit.key().trader(), submits, nowNs)) {
-            host.count(RouterEvent.OVERLOADED);
-            return overloaded;
         }
-        return null;
+        return givenUp() ? noLeader() : null;
     }
 
-    /** Quotes leave room for orders, orders for renewals, those for cancels, and cancels for operators and read indexes. */
+    /** Quotes leave room for orders, orders for renewals, and those for operators and read indexes. */
     private static int room(Call call) {
         if (call instanceof Call.ShowQuote) {
             return PENDING_MAX / 10;
         } else if (call instanceof Call.Submit || call instanceof Call.Amend) {
             return PENDING_MAX;
-        } else if (call instanceof Call.RenewLease) {
-            return PENDING_MAX + PENDING_MAX / 2;
         }
-        boolean cancel = call instanceof Call.Cancel
+        return call instanceof Call.RenewLease ? PENDING_MAX + PENDING_MAX / 2 : 3 * PENDING_MAX;
+    }
+
+    private static boolean cancels(Call call) {
+        return call instanceof Call.Cancel
                 || call instanceof Call.CancelOrBar
                 || call instanceof Call.CancelAll
                 || call instanceof Call.RuleOut;
-        return (cancel ? 2 : 3) * PENDING_MAX;
+    }
+
+    /** A submit with an {@code enterBy} says itself how long it is to be repeated, so it is never dismissed. */
+    private void turnAway(Call.Submit submit, Consumer<Refusal> refuse) {
+        if (submit.terms().options().enterByMicros() != 0) {
+            refuse.accept(overloaded);
+        } else {
+            floodRefusals.refuse(submit.key(), forGood -> refuse.accept(forGood ? dismissed : overloaded));
+        }
     }
 
     boolean flooded() {
@@ -174,7 +199,7 @@ final class LeaderCalls {
             remove(call);
             call.unanswered--;
             throttle.shed(submits, loop.nowNs());
-            fail(call, overloaded);
+            turnAway((Call.Submit) call.envelope.call(), refusal -> fail(call, refusal));
         } else {
             remove(call);
             if (call.isSubmit()) {
@@ -195,6 +220,7 @@ final class LeaderCalls {
     private void remove(Pending<?> call) {
         pending.remove(call.envelope.id());
         submits -= call.isSubmit() ? 1 : 0;
+        cancels -= call.isCancel() ? 1 : 0;
     }
 
     private void abandon(Pending<?> call) {

@@ -48,6 +48,8 @@ public final class AnyValue {
             return number();
         } else if (raw == int.class || raw == Integer.class) {
             return (int) number();
+        } else if (raw == long[].class) {
+            return random.longs(random.nextInt(4)).toArray();
         } else if (raw == double.class) {
             return random.nextDouble();
         } else if (raw == boolean.class) {

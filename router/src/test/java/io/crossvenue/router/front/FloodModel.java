@@ -1,7 +1,12 @@
 package io.crossvenue.router.front;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.cancel.DismissedIds;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.router.QueueLimits;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
+import io.crossvenue.router.shard.leader.FirstRefusals;
 import io.crossvenue.router.shard.leader.OrderQueue;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -10,9 +15,11 @@ import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
- * The traffic of {@code flood.yaml} against the real throttles and queue, with a price on work, which the simulator
+ * The traffic of {@code flood.yaml} against the real throttles, queue and dismissals, with a price on work, which the simulator
  * lacks. Its traders give no {@code enterBy}. They give an order up on a refusal, unless an attempt went unanswered.
  */
 final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> {
@@ -24,6 +31,10 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     private static final long PATIENCE_NS = 6_000 * MILLIS;
     private static final long REPEAT_NS = 500 * MILLIS;
 
+    /** A refused id costs the leader this part of an order, whether it is dismissed or only noted. */
+    private static final int REFUSALS_PER_ORDER = 25;
+
+    private final FirstRefusals firstRefusals = new FirstRefusals();
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random = new Random(1);
@@ -87,6 +98,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
     final class ModelOrder {
         private final int trader;
+        private final OrderKey key;
         private int sent;
         private long lastSentNs;
         private boolean inDoubt;
@@ -94,6 +106,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
         ModelOrder(int trader) {
             this.trader = trader;
+            key = new OrderKey(traderName(), "C0", "o" + scheduled);
         }
 
         String traderName() {
@@ -117,9 +130,9 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
             }
         }
 
-        void refuse(Attempt attempt) {
+        void refuse(Attempt attempt, boolean forGood) {
             refused++;
-            if (!inDoubt) {
+            if (forGood || !inDoubt) {
                 end();
             } else if (attempt.queuedNs == lastSentNs) {
                 at(nowNs + REPEAT_NS, this::send);
@@ -135,7 +148,13 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     final class ModelFront {
         private final Deque<Attempt> unread = new ArrayDeque<>();
         private final Throttle throttle = new Throttle(0);
+        private final FloodRefusals refusals =
+                new FloodRefusals(() -> nowNs, (task, delayNs) -> at(nowNs + delayNs, task), FloodModel.this::judge);
         private int unanswered;
+
+        void turnAway(Attempt attempt) {
+            refusals.refuse(attempt.order.key, forGood -> attempt.order.refuse(attempt, forGood));
+        }
 
         void read() {
             for (int left = attemptsPerFrontMilli; left > 0 && !unread.isEmpty(); ) {
@@ -152,12 +171,28 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
         private void forward(Attempt attempt) {
             String trader = attempt.order.traderName();
             if (!throttle.admits(trader, unanswered, nowNs)) {
-                attempt.order.refuse(attempt);
+                turnAway(attempt);
             } else if (!attempt.order.ended) {
                 unanswered++;
                 queue.offer(trader, attempt);
             }
         }
+    }
+
+    private CompletableFuture<Notice.Dismissed> judge(Call.TurnedAway call) {
+        List<Integer> overdue = IntStream.range(0, call.keys().size())
+                .filter(place -> firstRefusals.millisSinceFirst(
+                                DismissedIds.fingerprint(call.keys().get(place)), nowNs)
+                        >= QueueLimits.DEFAULT.dismissAfterMillis())
+                .boxed()
+                .toList();
+        leaderFreeNs = Math.max(leaderFreeNs, nowNs) + call.keys().size() * orderCostNs / REFUSALS_PER_ORDER;
+        CompletableFuture<Notice.Dismissed> answer = new CompletableFuture<>();
+        at(
+                leaderFreeNs,
+                () -> answer.complete(
+                        new Notice.Dismissed(0, call.waiting() ? overdue : List.of(), !overdue.isEmpty())));
+        return answer;
     }
 
     @Override
@@ -174,13 +209,13 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     @Override
     public void shed(Attempt attempt) {
         attempt.front.throttle.shed(--attempt.front.unanswered, nowNs);
-        attempt.order.refuse(attempt);
+        attempt.front.turnAway(attempt);
     }
 
     @Override
     public void timeOut(Attempt attempt) {
         attempt.front.unanswered--;
-        attempt.order.refuse(attempt);
+        attempt.order.refuse(attempt, false);
     }
 
     @Override

@@ -1,12 +1,9 @@
 package io.crossvenue.router.front;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Time;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The rates are about those of a real cluster that shares five cores with its load. */
 class FloodsEndTest {
@@ -30,13 +27,9 @@ class FloodsEndTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No refusal settles an order in doubt that has no enterBy, so it is repeated until it is taken",
-            withExceptions = MultipleFailuresError.class)
     void aFloodOfClientsThatQueueEndsThoughTheyHaveLostPatience() {
-        int open = openAfterTheGrace(new FloodModel(ATTEMPTS_PER_SEC, ORDERS_PER_SEC, NEVER));
-
-        assertSoftly(promise -> promise.assertThat(open).isZero());
+        assertThat(openAfterTheGrace(new FloodModel(ATTEMPTS_PER_SEC, ORDERS_PER_SEC, NEVER)))
+                .isZero();
     }
 
     private static int openAfterTheGrace(FloodModel model) {

@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.HashMap;
-
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -19,6 +17,7 @@ import io.crossvenue.router.call.Notice;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -97,7 +96,9 @@ public final class CancelAllHandler {
         }
         Map<Request, Waiting> own = waiting.computeIfAbsent(line, first -> new LinkedHashMap<>());
         Request request = new Request(call.orders(), date.source(), date.sequence());
-        if (own.size() >= WAITING_MAX && !own.containsKey(request) && call.name().equals(CancelAllBars.RequestName.NONE)) {
+        if (own.size() >= WAITING_MAX
+                && !own.containsKey(request)
+                && call.name().equals(CancelAllBars.RequestName.NONE)) {
             merge(line, own, caller, call, date);
             return;
         }
@@ -111,15 +112,20 @@ public final class CancelAllHandler {
 
     /** Of two cancels with one selection, the later stops and bars all that the earlier does, so it is saved for both. */
     private void merge(Line line, Map<Request, Waiting> own, Caller caller, Call.CancelAll call, ChangeDate date) {
-        if (!selections.computeIfAbsent(line, full -> new OpenSelections()).anyOrderIn(call.orders(), term.leader.ahead())) {
+        if (!selections
+                .computeIfAbsent(line, full -> new OpenSelections())
+                .anyOrderIn(call.orders(), term.leader.ahead())) {
             throw new Refusal(
                     RefusalCode.TOO_MANY,
-                    "this selects no open order, and " + WAITING_MAX + " of your cancel-alls already wait for their turn");
+                    "this selects no open order, and " + WAITING_MAX
+                            + " of your cancel-alls already wait for their turn");
         }
         Deque<Caller> callers = own.merge(
                         new Request(call.orders(), 0, 0),
                         new Waiting(call, date, new ArrayDeque<>(1)),
-                        (old, unused) -> old.date.latestMicros() >= date.latestMicros() ? old : new Waiting(call, date, old.callers))
+                        (old, unused) -> old.date.latestMicros() >= date.latestMicros()
+                                ? old
+                                : new Waiting(call, date, old.callers))
                 .callers;
         if (callers.size() == WAITING_MAX) {
             callers.remove();
@@ -137,7 +143,9 @@ public final class CancelAllHandler {
             }
         });
         waiting.values().removeIf(Map::isEmpty);
-        selections.keySet().removeIf(line -> waiting.getOrDefault(line, Map.of()).size() < WAITING_MAX / 2);
+        selections
+                .keySet()
+                .removeIf(line -> waiting.getOrDefault(line, Map.of()).size() < WAITING_MAX / 2);
         if (!waiting.isEmpty()) {
             term.after(LOOK_NS, this::serveWaiting);
         }

@@ -89,11 +89,14 @@ public final class EntryDeadline {
         return term.wallMicros() - retentionMicros;
     }
 
+    static boolean mayHaveLostSince(History history, long sinceMicros) {
+        long lossMicros = history.lastLossMicros();
+        return (lossMicros != 0 && lossMicros >= sinceMicros) || history.mayLackOrdersSince(sinceMicros);
+    }
+
     /** No venue can name a lost replacement, so no ClOrdID is called unknown for as long as lost orders are remembered. */
     void requireNoLostNames() {
-        History history = term.leader.ahead().history();
-        long lossMicros = history.lastLossMicros();
-        if ((lossMicros != 0 && lossMicros >= keptSinceMicros()) || history.mayLackOrdersSince(keptSinceMicros())) {
+        if (mayHaveLostSince(term.leader.ahead().history(), keptSinceMicros())) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "no order has this ClOrdID now, but one that the cluster has lost may have had it;"

@@ -26,7 +26,8 @@ final class OpenSelections {
         for (String contract : List.of("", order.key().contract())) {
             for (String account : List.of("", order.terms().options().account())) {
                 selecting.add(new OrderSelection(order.key().trader(), contract, null, account, ""));
-                selecting.add(new OrderSelection(order.key().trader(), contract, order.terms().side(), account, ""));
+                selecting.add(new OrderSelection(
+                        order.key().trader(), contract, order.terms().side(), account, ""));
             }
         }
     }

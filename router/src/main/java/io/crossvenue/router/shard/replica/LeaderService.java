@@ -18,6 +18,7 @@ import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.CallHandlers;
 import io.crossvenue.router.shard.leader.CancelAllHandler;
 import io.crossvenue.router.shard.leader.ClockAlerts;
+import io.crossvenue.router.shard.leader.Dismissals;
 import io.crossvenue.router.shard.leader.EntryDeadline;
 import io.crossvenue.router.shard.leader.Housekeeping;
 import io.crossvenue.router.shard.leader.LeaderTerm;
@@ -69,6 +70,7 @@ final class LeaderService {
         deskWait = new DeskWait(context, term, committed);
 
         orders.addTo(handlers);
+        new Dismissals(context, term, committed, lookup).addTo(handlers);
         ContractChecks contracts = new ContractChecks(term, market, lookup);
         new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
