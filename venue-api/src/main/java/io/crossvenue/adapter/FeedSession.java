@@ -51,8 +51,8 @@ public interface FeedSession {
         void halted(boolean halted);
 
         /**
-         * Every change up to this time, on the clock of the venue's order reports, has been delivered. Say it every
-         * 100 ms with a later time, even if nothing changed: the router closes a session that has not said it for 400 ms.
+         * Every change up to this time, on the clock of the venue's order reports, has been delivered. Say it with a later
+         * time even if nothing changed: the router closes a session that has not said it for its {@link SessionPace#feedSilence}.
          */
         void caughtUp(long venueMicros);
 

@@ -1,7 +1,6 @@
 package io.crossvenue.adapter;
 
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.Terms;
@@ -17,11 +16,16 @@ public final class ReportCheck {
     /** The start of the year 10000, which neither FIX nor RFC 3339 can write. */
     private static final long DATES_END_MICROS = 253_402_300_800_000_000L;
 
-    private ReportCheck() {}
+    private final long sizeStep;
+
+    /** A size that is no multiple of the venue's step is a mistake of the venue or of its adapter. */
+    public ReportCheck(long sizeStep) {
+        this.sizeStep = sizeStep;
+    }
 
     /** Numbers that no order could have would only corrupt the budget. The child stays at risk instead. */
-    public static VenueReport vetted(VenueReport report) {
-        if (report instanceof VenueReport.Reduced reduced && !Sizes.isWhole(reduced.size())) {
+    public VenueReport vetted(VenueReport report) {
+        if (report instanceof VenueReport.Reduced reduced && reduced.size() % sizeStep != 0) {
             return new VenueReport.Unclear(
                     reduced.childId(), reduced.atMicros(), About.CANCEL, VenueReport.Trouble.NONE);
         }
@@ -38,22 +42,22 @@ public final class ReportCheck {
     }
 
     /** The reports of a page of corrections, without the impossible ones. */
-    public static List<VenueReport.Found> vetted(List<VenueReport.Found> reports) {
+    public List<VenueReport.Found> vetted(List<VenueReport.Found> reports) {
         return reports.stream()
-                .filter(ReportCheck::sound)
+                .filter(this::sound)
                 .map(ReportCheck::withPossibleDates)
                 .toList();
     }
 
-    public static boolean sound(VenueReport.Found report) {
-        return possibleSize(report.filled()) && report.executions().stream().allMatch(ReportCheck::sound);
+    public boolean sound(VenueReport.Found report) {
+        return possibleSize(report.filled()) && report.executions().stream().allMatch(this::sound);
     }
 
-    public static boolean sound(ListedChild child) {
+    public boolean sound(ListedChild child) {
         return possibleSize(child.filled()) && possibleSize(child.size());
     }
 
-    private static boolean sound(Execution fill) {
+    private boolean sound(Execution fill) {
         return fill.size() > 0
                 && possibleSize(fill.size())
                 && fill.price() >= 0
@@ -61,9 +65,8 @@ public final class ReportCheck {
                 && fill.feePossible();
     }
 
-    /** Every venue that the desk can have trades whole contracts, so a fraction is a mistake of its own or of its adapter. */
-    private static boolean possibleSize(long size) {
-        return size >= 0 && size <= SIZE_MAX && Sizes.isWhole(size);
+    private boolean possibleSize(long size) {
+        return size >= 0 && size <= SIZE_MAX && size % sizeStep == 0;
     }
 
     /** No export's span would hold a fill or a correction with an impossible date. Undated, it goes by when the router heard of it. */

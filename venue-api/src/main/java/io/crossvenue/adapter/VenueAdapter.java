@@ -28,6 +28,10 @@ public interface VenueAdapter {
     /** The most that any of its sessions will guarantee. */
     Guarantees guarantees();
 
+    default SessionPace pace() {
+        return SessionPace.BRISK;
+    }
+
     /**
      * Throws {@link IllegalArgumentException}, with a message for the operator, if it cannot work with this. {@code init}
      * calls it too, perhaps on another machine, so it must not connect or start threads.

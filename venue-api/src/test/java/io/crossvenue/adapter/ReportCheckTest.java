@@ -20,22 +20,25 @@ class ReportCheckTest {
     @ParameterizedTest
     @ValueSource(longs = {Long.MIN_VALUE, -FEE_MAX - 1, FEE_MAX + 1, 5_000_000_000_000_000_000L, Long.MAX_VALUE})
     void aFeeThatCouldOverflowATotalLeavesTheChildAtRisk(long feeMicros) {
-        assertThat(ReportCheck.vetted(filled(feeMicros, 5))).isInstanceOf(VenueReport.Unclear.class);
-        assertThat(ReportCheck.vetted(List.of(filled(feeMicros, 5)))).isEmpty();
+        assertThat(new ReportCheck(Sizes.ONE).vetted(filled(feeMicros, 5))).isInstanceOf(VenueReport.Unclear.class);
+        assertThat(new ReportCheck(Sizes.ONE).vetted(List.of(filled(feeMicros, 5))))
+                .isEmpty();
     }
 
     @ParameterizedTest
     @ValueSource(longs = {-FEE_MAX, 0, FEE_MAX})
     void aMereOverchargeOrRebateIsPassedOn(long feeMicros) {
-        assertThat(ReportCheck.vetted(filled(feeMicros, 5))).isEqualTo(filled(feeMicros, 5));
-        assertThat(ReportCheck.vetted(List.of(filled(feeMicros, 5)))).containsExactly(filled(feeMicros, 5));
+        assertThat(new ReportCheck(Sizes.ONE).vetted(filled(feeMicros, 5))).isEqualTo(filled(feeMicros, 5));
+        assertThat(new ReportCheck(Sizes.ONE).vetted(List.of(filled(feeMicros, 5))))
+                .containsExactly(filled(feeMicros, 5));
     }
 
     @ParameterizedTest
     @ValueSource(longs = {Long.MIN_VALUE, -1, 253_402_300_800_000_000L, Long.MAX_VALUE})
     void aFillWithAnImpossibleDateStandsWithoutIt(long venueAtMicros) {
-        assertThat(ReportCheck.vetted(filled(7, venueAtMicros))).isEqualTo(filled(7, 0));
-        assertThat(ReportCheck.vetted(List.of(filled(7, venueAtMicros)))).containsExactly(filled(7, 0));
+        assertThat(new ReportCheck(Sizes.ONE).vetted(filled(7, venueAtMicros))).isEqualTo(filled(7, 0));
+        assertThat(new ReportCheck(Sizes.ONE).vetted(List.of(filled(7, venueAtMicros))))
+                .containsExactly(filled(7, 0));
     }
 
     @ParameterizedTest
@@ -45,8 +48,8 @@ class ReportCheckTest {
             VenueReport.Found report = filled(7, 5, new Restatement("c", bust, venueAtMicros));
             VenueReport.Found undated = filled(7, 5, new Restatement("c", bust, 0));
 
-            assertThat(ReportCheck.vetted(report)).isEqualTo(undated);
-            assertThat(ReportCheck.vetted(List.of(report))).containsExactly(undated);
+            assertThat(new ReportCheck(Sizes.ONE).vetted(report)).isEqualTo(undated);
+            assertThat(new ReportCheck(Sizes.ONE).vetted(List.of(report))).containsExactly(undated);
         }
     }
 
@@ -58,7 +61,8 @@ class ReportCheckTest {
                         whole.with(99_50, List.of()),
                         whole.with(1_00, List.of(new Execution("x", 5_000, 1_50, 0))),
                         new VenueReport.Reduced("c1", 9, 1_50)))
-                .allSatisfy(report -> assertThat(ReportCheck.vetted(report)).isInstanceOf(VenueReport.Unclear.class));
+                .allSatisfy(report ->
+                        assertThat(new ReportCheck(Sizes.ONE).vetted(report)).isInstanceOf(VenueReport.Unclear.class));
     }
 
     private static VenueReport.Found filled(long feeMicros, long venueAtMicros) {

@@ -3,6 +3,7 @@ package io.crossvenue.venuefix;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.ReportCheck;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
@@ -63,7 +64,8 @@ class RepliesTest {
         VenueReport answer = Replies.read(new Reply.Status("c1", 900, 7, 100, State.NOT_FOUND, filled, List.of()));
 
         assertThat(answer).isInstanceOf(VenueReport.Found.class);
-        assertThat(ReportCheck.vetted(answer)).isEqualTo(new VenueReport.Unclear("c1", 900, About.QUERY, Trouble.NONE));
+        assertThat(new ReportCheck(Sizes.ONE).vetted(answer))
+                .isEqualTo(new VenueReport.Unclear("c1", 900, About.QUERY, Trouble.NONE));
     }
 
     @ParameterizedTest
@@ -80,7 +82,7 @@ class RepliesTest {
 
         assertThat(Replies.page(new Reply.MassStatus("list1", 5, 5, List.of(order), 0))
                         .children())
-                .map(ReportCheck::sound)
+                .map(listed -> new ReportCheck(Sizes.ONE).sound(listed))
                 .containsExactly(sound);
     }
 
@@ -88,11 +90,11 @@ class RepliesTest {
     void aFillThatNoOrderCouldHaveLeavesTheChildAtRisk() {
         Reply.Trade impossible = new Reply.Trade("x", 10_001, 100, 0, false, 0, null);
 
-        assertThat(ReportCheck.vetted(
-                        Replies.read(new Reply.Execution("c1", 5, State.FILLED, 100, impossible, Reason.NONE))))
+        assertThat(new ReportCheck(Sizes.ONE)
+                        .vetted(Replies.read(new Reply.Execution("c1", 5, State.FILLED, 100, impossible, Reason.NONE))))
                 .isInstanceOf(VenueReport.Unclear.class);
-        assertThat(ReportCheck.vetted(
-                        Replies.read(new Reply.Status("c1", 5, 7, 5, State.FILLED, 100, List.of(impossible)))))
+        assertThat(new ReportCheck(Sizes.ONE)
+                        .vetted(Replies.read(new Reply.Status("c1", 5, 7, 5, State.FILLED, 100, List.of(impossible)))))
                 .isInstanceOf(VenueReport.Unclear.class);
     }
 }

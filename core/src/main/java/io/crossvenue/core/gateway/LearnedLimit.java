@@ -29,8 +29,8 @@ final class LearnedLimit {
     private boolean everCut;
     private long cutNs;
     private long secondStartNs;
-    private int sentThisSecond;
-    private int sentLastSecond;
+    private double sentThisSecond;
+    private double sentLastSecond;
 
     LearnedLimit(double configuredPerSec, long nowNs) {
         this.configuredPerSec = configuredPerSec;
@@ -53,9 +53,9 @@ final class LearnedLimit {
         return bucket.has(keptShare, nowNs);
     }
 
-    void take() {
-        sentThisSecond++;
-        bucket.take();
+    void take(double cost) {
+        sentThisSecond += cost;
+        bucket.take(cost);
     }
 
     double perSec() {

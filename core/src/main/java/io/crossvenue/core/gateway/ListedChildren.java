@@ -77,7 +77,7 @@ final class ListedChildren {
                 listed.filled(),
                 List.of(),
                 VenueReport.Trouble.NONE,
-                listed.cancelledOnRequest() ? VenueReport.Found.REQUESTED : "");
+                listed.reason());
     }
 
     /**

@@ -2,6 +2,7 @@ package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.venue.MessageCosts;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -79,6 +80,7 @@ final class MessageScheduler {
     /** By the reader of each list, the request for its next page. */
     private final Map<Object, Page> pages = new LinkedHashMap<>();
 
+    private MessageCosts costs = MessageCosts.EQUAL;
     private int unwritten;
 
     /** If a cancel's answer is lost, the query that follows frees its place. */
@@ -126,6 +128,10 @@ final class MessageScheduler {
         stuckQueries = stuckShare(queries, time);
     }
 
+    void charge(MessageCosts ofSession) {
+        costs = ofSession;
+    }
+
     /** Any child may need queries, so none is sent while those already waiting would take over a second to ask. */
     boolean roomForChild() {
         return nothingAhead() && unwritten < UNWRITTEN_MAX && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
@@ -154,14 +160,14 @@ final class MessageScheduler {
     }
 
     void childProposed(ChildWatch watch) {
-        messages.take();
+        messages.take(1);
         watch.unwritten = true;
         unwritten++;
     }
 
     /** There was {@link #roomForChild} for it. */
     void reductionProposed() {
-        messages.take();
+        messages.take(1);
     }
 
     void childWritten(ChildWatch watch) {
@@ -270,8 +276,8 @@ final class MessageScheduler {
     private void pump() {
         long now = time.nowNs();
         sendCancels(now);
-        while (!strayCancels.isEmpty() && roomForMessage(0, PER_TURN, now)) {
-            takeMessage();
+        while (!strayCancels.isEmpty() && roomForMessage(0, now)) {
+            takeMessage(costs.cancel());
             first(strayCancels.values()).run();
         }
         while (askPressing(KEPT_FOR_CANCELS, now)) {
@@ -310,7 +316,7 @@ final class MessageScheduler {
         while (!cancels.isEmpty() && cancelsUnanswered.size() < UNANSWERED_MAX) {
             long soonMicros = time.latestMicros() + VenueExpiry.CANCEL_AHEAD_MAX_MICROS;
             boolean hurried = cancels.expiringBy(soonMicros) != null;
-            if (!roomForMessage(hurried || cancels.size() == 1 ? 0 : KEPT_FOR_EXPIRIES, PER_TURN, now)) {
+            if (!roomForMessage(hurried || cancels.size() == 1 ? 0 : KEPT_FOR_EXPIRIES, now)) {
                 return;
             } else if (!hurried && cancelsInARow >= CANCELS_PER_QUERY && askPressing(0, now)) {
                 continue;
@@ -320,7 +326,7 @@ final class MessageScheduler {
             ChildWatch watch = expiring == null ? cancels.nearest() : expiring;
             cancels.remove(watch);
             cancelsInARow++;
-            takeMessage();
+            takeMessage(costs.cancel());
             cancelsUnanswered.add(watch);
             sendCancel.accept(watch);
         }
@@ -369,7 +375,8 @@ final class MessageScheduler {
     private boolean takeQuery(boolean sweep, double messagesKept, long now) {
         double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
         boolean behind = health.silent() || health.queriesUnread() > unreadMax;
-        boolean room = roomForMessage(messagesKept, sweep ? SWEEPS_MAX : PER_TURN, now)
+        boolean room = roomInTurn(sweep ? SWEEPS_MAX : PER_TURN, now)
+                && (costs.query() == 0 || messages.has(messagesKept, now))
                 && queries.has(sweep ? KEPT_FROM_SWEEPS : 0, now)
                 && health.answers().hasRoom(sweep)
                 && (!behind || trickle.has(0, now));
@@ -377,24 +384,28 @@ final class MessageScheduler {
             if (behind) {
                 trickle.take();
             }
-            takeMessage();
-            queries.take();
+            takeMessage(costs.query());
+            queries.take(1);
             cancelsInARow = 0;
         }
         return room;
     }
 
-    private boolean roomForMessage(double kept, int perTurn, long now) {
+    private boolean roomForMessage(double kept, long now) {
+        return roomInTurn(PER_TURN, now) && messages.has(kept, now);
+    }
+
+    private boolean roomInTurn(int perTurn, long now) {
         if (now - turnStartNs >= RETRY_NS) {
             turnStartNs = now;
             sentInTurn = 0;
         }
-        return sentInTurn < perTurn && messages.has(kept, now);
+        return sentInTurn < perTurn;
     }
 
-    private void takeMessage() {
+    private void takeMessage(double cost) {
         sentInTurn++;
-        messages.take();
+        messages.take(cost);
     }
 
     private LearnedLimit bucket(int perSec, int shards) {

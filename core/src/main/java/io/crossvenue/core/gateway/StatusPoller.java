@@ -258,6 +258,7 @@ final class StatusPoller {
     /** Reports may have been missed, so every child is in question. Returns whether the quiet ones wait for a list. */
     boolean connected(VenueConnection connection, long venueMicros) {
         session = connection;
+        scheduler.charge(connection.costs());
         logons++;
         logonNs = time.nowNs();
         logonMicros = venueMicros;

@@ -28,7 +28,11 @@ public final class TokenBucket {
     }
 
     public void take() {
-        tokens--;
+        take(1);
+    }
+
+    void take(double cost) {
+        tokens -= cost;
     }
 
     void drain(long nowNs) {

@@ -140,10 +140,7 @@ final class CancelLog {
      */
     void cancelledOnRequest(Order order, Child child, boolean pushed) {
         History history = proposals.ledger().history();
-        // An order that waits for a sweep is as good as stopped. That sweep may be for this very loss.
-        if (child.state().ended()
-                || history.cancelLogged(order, child.id())
-                || proposals.ledger().kills().by(order) != null) {
+        if (isAccountedFor(order, child)) {
             return;
         }
         if (byHand.explains(order, child, pushed)) {
@@ -157,5 +154,22 @@ final class CancelLog {
         } else {
             proposals.propose(new HistoryCommand.CancelChild(order.number(), child.id()));
         }
+    }
+
+    /**
+     * The venue does not say who cancelled the child. It may be a cancel that a restored log has forgotten, so its size is not
+     * routed again. It may as well be the venue's own, so the desk trades on.
+     */
+    void cancelledUnexplained(Order order, Child child) {
+        if (child.intent().resting() && !isAccountedFor(order, child)) {
+            byHand.unexplained(order, child);
+        }
+    }
+
+    /** An order that waits for a sweep is as good as stopped. That sweep may be for this very loss. */
+    private boolean isAccountedFor(Order order, Child child) {
+        return child.state().ended()
+                || proposals.ledger().history().cancelLogged(order, child.id())
+                || proposals.ledger().kills().by(order) != null;
     }
 }

@@ -11,6 +11,10 @@ public interface VenueConnection {
     /** What holds on this connection. */
     Guarantees guarantees();
 
+    default MessageCosts costs() {
+        return MessageCosts.EQUAL;
+    }
+
     /**
      * Names whatever would let a later leader shut out a child that is sent now, such as an order group. It is committed
      * with the child's intent, and comes back as {@link VenueOrder#fence} in every call about that child.

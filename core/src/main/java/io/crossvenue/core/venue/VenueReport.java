@@ -34,6 +34,12 @@ public sealed interface VenueReport {
         /** The reason of a child that was cancelled because the desk asked. */
         public static final String REQUESTED = "requested";
 
+        /**
+         * The reason of a resting child that was cancelled, if its venue does not say who did it. Unless the router asked,
+         * its order ends too, since a person may have wanted that size gone.
+         */
+        public static final String UNEXPLAINED = "unexplained";
+
         /** A part that is missing fails in the adapter that left it out, and so ends only its session. */
         public Found {
             Objects.requireNonNull(state, "state");

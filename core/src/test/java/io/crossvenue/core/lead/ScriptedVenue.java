@@ -8,6 +8,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.MessageCosts;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueConnection;
 import io.crossvenue.core.venue.VenueOrder;
@@ -24,6 +25,7 @@ final class ScriptedVenue {
     final String name;
     Guarantees guarantees = Guarantees.ALL;
     String fence = "";
+    MessageCosts costs = MessageCosts.EQUAL;
     long clockOffsetMicros;
 
     /** Hears each query's id, and the size after which it wants fills. */
@@ -62,6 +64,11 @@ final class ScriptedVenue {
                             @Override
                             public Guarantees guarantees() {
                                 return guarantees;
+                            }
+
+                            @Override
+                            public MessageCosts costs() {
+                                return costs;
                             }
 
                             @Override

@@ -19,6 +19,9 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.MessageCosts;
+import io.crossvenue.core.venue.VenueOrder;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -60,6 +63,41 @@ class TightLimitsTest {
         confirmCancelsFor((expiry - shard.time.wallMicros()) / 1_000 - 50, cancel -> true);
 
         assertThat(venue.cancels).hasSizeLessThan(BOOK / 2).contains(venue.child());
+    }
+
+    @Test
+    void cancelsThatCostAFifthOfAnOrderLeaveFiveTimesAsFast() {
+        venue.costs = new MessageCosts(0.2, 0);
+        venue.drop();
+        venue.logOn();
+        book.forEach(shard::cancel);
+        confirmCancelsFor(100, cancel -> true);
+        int burst = venue.cancels.size();
+
+        confirmCancelsFor(400, cancel -> true);
+
+        assertThat(venue.cancels.size() - burst).isBetween(180, 200);
+    }
+
+    @Test
+    void aCancelThatTheVenueDoesNotExplainEndsItsOrderAndNoOther() {
+        VenueOrder child = venue.child();
+
+        venue.says(new VenueReport.Found(
+                child.childId(),
+                venue.now(),
+                0,
+                venue.now(),
+                ChildState.CANCELLED,
+                0,
+                List.of(),
+                VenueReport.Trouble.NONE,
+                VenueReport.Found.UNEXPLAINED));
+        shard.waitMillis(2_000);
+
+        assertThat(book).filteredOn(number -> shard.order(number).isFinal()).containsExactly(book.get(BOOK - 1));
+        assertThat(venue.child()).isEqualTo(child);
+        assertThat(shard.ledger.history().loss()).isEmpty();
     }
 
     @Test

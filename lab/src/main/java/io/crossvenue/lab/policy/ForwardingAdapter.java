@@ -2,6 +2,7 @@ package io.crossvenue.lab.policy;
 
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
@@ -23,6 +24,11 @@ public abstract class ForwardingAdapter implements VenueAdapter {
     @Override
     public long sizeStepHundredths() {
         return real.sizeStepHundredths();
+    }
+
+    @Override
+    public SessionPace pace() {
+        return real.pace();
     }
 
     @Override

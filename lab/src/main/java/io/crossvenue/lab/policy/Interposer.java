@@ -4,6 +4,7 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.MessageCosts;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
@@ -39,6 +40,11 @@ class Interposer implements OrderSession, OrderSession.Listener {
     @Override
     public Guarantees guarantees() {
         return venue().guarantees();
+    }
+
+    @Override
+    public MessageCosts costs() {
+        return venue().costs();
     }
 
     @Override

@@ -21,9 +21,6 @@ import org.slf4j.LoggerFactory;
 final class FeedReader {
     private static final long CHECK_NS = 100 * Time.MILLIS;
 
-    /** Counted in checks and not in time, so that a pause of our own does not pass for the venue's silence. */
-    private static final int SILENT_CHECKS = 4;
-
     private static final int FIRST_BATCH_CHECKS = 100;
     private static final int DROPPED_TOLERATED = 1_000;
     private static final long REDIAL_NS = 50 * Time.MILLIS;
@@ -37,6 +34,12 @@ final class FeedReader {
     private final Loop loop;
     private final int venue;
     private final Feeds.Source source;
+
+    /** Counted in checks and not in time, so that a pause of our own does not pass for the venue's silence. */
+    private final int silentChecks;
+
+    private final long firstRedialNs;
+    private long redialNs;
     private Connection current;
     private int checksLeft = FIRST_BATCH_CHECKS;
 
@@ -48,6 +51,9 @@ final class FeedReader {
         this.venue = venue;
         this.source = source;
         loop = feeds.loop;
+        silentChecks = (int) (source.pace().feedSilence().toNanos() / CHECK_NS);
+        firstRedialNs = Math.max(REDIAL_NS, source.pace().redialLeast().toNanos());
+        redialNs = firstRedialNs;
         current = new Connection(1);
         loop.schedule(CHECK_NS, this::check);
     }
@@ -162,7 +168,8 @@ final class FeedReader {
         @Override
         public void caughtUp(long venueMicros) {
             if (open) {
-                checksLeft = SILENT_CHECKS;
+                checksLeft = silentChecks;
+                redialNs = firstRedialNs;
                 heardSinceRest++;
                 live = true;
                 if (halted && !saidHalted) {
@@ -193,7 +200,8 @@ final class FeedReader {
                         why);
             }
             tellShards(Subscription::closed);
-            loop.schedule(REDIAL_NS, () -> current = new Connection(number + 1));
+            loop.schedule(redialNs, () -> current = new Connection(number + 1));
+            redialNs = Math.max(firstRedialNs, source.pace().nextRedialNs(redialNs));
         }
 
         /** A shard that joins late has missed whether the venue is halted. */

@@ -1,6 +1,7 @@
 package io.crossvenue.router.feeds;
 
 import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.platform.Host;
@@ -30,7 +31,7 @@ public final class Feeds {
     private boolean anyLeads;
 
     /** A venue, and how to open its feed on the loop that reads the feeds. */
-    public record Source(String venue, Function<FeedSession.Listener, FeedSession> dial) {}
+    public record Source(String venue, SessionPace pace, Function<FeedSession.Listener, FeedSession> dial) {}
 
     /** @param shards how many may join */
     public Feeds(Host host, Loop loop, List<Source> sources, int shards) {

@@ -91,6 +91,7 @@ final class Pull {
                 cluster,
                 shard,
                 context.settings().membership().shards(),
+                venue.adapter().pace(),
                 context.dialer(loop, shard, venue, terms.logonName(), new ReportBacklog(loop::nowNs, () -> false)));
     }
 }

@@ -5,6 +5,7 @@ import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.CorrectionPage;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.core.venue.MessageCosts;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
@@ -33,6 +34,11 @@ public final class GuardedOrders implements OrderSession {
     @Override
     public Guarantees guarantees() {
         return guard.ask(() -> session().guarantees(), Guarantees.NONE);
+    }
+
+    @Override
+    public MessageCosts costs() {
+        return guard.ask(() -> session().costs(), MessageCosts.EQUAL);
     }
 
     @Override

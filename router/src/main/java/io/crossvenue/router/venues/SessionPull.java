@@ -1,6 +1,7 @@
 package io.crossvenue.router.venues;
 
 import io.crossvenue.adapter.OrderSession;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
@@ -54,6 +55,7 @@ public final class SessionPull implements MassStatus.Reader {
             String cluster,
             int shard,
             int shards,
+            SessionPace pace,
             Function<OrderSession.Listener, OrderSession> dial) {
         this.time = time;
         this.cluster = cluster;
@@ -62,7 +64,7 @@ public final class SessionPull implements MassStatus.Reader {
         gateway = new Gateway(venue, shards, 0, time, new QueryTiming() {}, new QueryPace(), new NoLedger());
         patienceEndsNs = time.nowNs() + LOGON_NS;
         gateway.massStatus().read(this);
-        session = new VenueSession(host, time, gateway, dial, this::redial, alert -> {});
+        session = new VenueSession(host, time, gateway, pace, dial, this::redial, alert -> {});
         watch();
     }
 

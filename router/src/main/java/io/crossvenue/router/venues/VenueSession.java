@@ -2,6 +2,7 @@ package io.crossvenue.router.venues;
 
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.ReportCheck;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.venue.CorrectionPage;
@@ -18,8 +19,6 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps one leader logged on to one venue. Each logon is a new {@link OrderSession}, to which children are bound. */
 public final class VenueSession {
-    private static final long REDIAL_FIRST_NS = 5 * Time.MILLIS;
-    private static final long REDIAL_MAX_NS = 100 * Time.MILLIS;
 
     /** A session that ends sooner than this doubles the wait before the next logon. A longer one could trade. */
     private static final long BRIEF_NS = 100 * Time.MILLIS;
@@ -30,23 +29,28 @@ public final class VenueSession {
 
     private final Time time;
     private final Gateway gateway;
+    private final SessionPace pace;
     private final Function<OrderSession.Listener, OrderSession> dial;
     private final Consumer<Runnable> ifStillLeading;
     private final SessionLosses losses;
     private Logon current;
-    private long redialNs = REDIAL_FIRST_NS;
-    private long afterBriefSessionNs = REDIAL_FIRST_NS;
+    private long redialNs;
+    private long afterBriefSessionNs;
     private boolean closed;
 
     public VenueSession(
             Host host,
             Time time,
             Gateway gateway,
+            SessionPace pace,
             Function<OrderSession.Listener, OrderSession> dial,
             Consumer<Runnable> ifStillLeading,
             Consumer<String> alert) {
         this.time = time;
         this.gateway = gateway;
+        this.pace = pace;
+        redialNs = pace.redialLeast().toNanos();
+        afterBriefSessionNs = redialNs;
         this.dial = dial;
         this.ifStillLeading = ifStillLeading;
         losses = new SessionLosses(host, time, alert);
@@ -78,7 +82,7 @@ public final class VenueSession {
             if (live()) {
                 LOG.info("Logged on to {}", gateway.terms().name());
                 loggedOnNs = time.nowNs();
-                redialNs = REDIAL_FIRST_NS;
+                redialNs = pace.redialLeast().toNanos();
                 gateway.connected(session, venueMicros);
             }
         }
@@ -122,12 +126,12 @@ public final class VenueSession {
                 return;
             }
             CorrectionPage possible = new CorrectionPage(
-                    page.requestId(), page.atMicros(), ReportCheck.vetted(page.reports()), page.cursor());
+                    page.requestId(), page.atMicros(), check().vetted(page.reports()), page.cursor());
             if (possible.reports().size() == page.reports().size()) {
                 gateway.received(possible);
             } else {
                 VenueReport spoiled = page.reports().stream()
-                        .filter(report -> !ReportCheck.sound(report))
+                        .filter(report -> !check().sound(report))
                         .findFirst()
                         .orElseThrow();
                 gateway.clock(page.atMicros());
@@ -151,22 +155,24 @@ public final class VenueSession {
             String venue = gateway.terms().name();
             long delayNs = redialNs;
             if (gateway.loggedOn()) {
-                delayNs = time.nowNs() - loggedOnNs < BRIEF_NS ? afterBriefSessionNs : REDIAL_FIRST_NS;
-                afterBriefSessionNs = Math.min(2 * delayNs, AFTER_BRIEF_MAX_NS);
+                delayNs = time.nowNs() - loggedOnNs < BRIEF_NS
+                        ? afterBriefSessionNs
+                        : pace.redialLeast().toNanos();
+                afterBriefSessionNs = Math.max(Math.min(2 * delayNs, AFTER_BRIEF_MAX_NS), pace.nextRedialNs(delayNs));
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
                 losses.add(why);
-            } else if (redialNs == REDIAL_FIRST_NS) {
+            } else if (redialNs == pace.redialLeast().toNanos()) {
                 LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
             }
             // A leader that has been replaced would only throw its successor off the session.
             time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
-            redialNs = Math.min(2 * redialNs, REDIAL_MAX_NS);
+            redialNs = pace.nextRedialNs(redialNs);
         }
 
         /** One bad report may be an accident. The query that follows it shows whether the venue means it. */
         private VenueReport vetted(VenueReport report) {
-            VenueReport vetted = ReportCheck.vetted(report);
+            VenueReport vetted = check().vetted(report);
             if (report instanceof VenueReport.Found found
                     && found.queryId() != 0
                     && vetted instanceof VenueReport.Unclear) {
@@ -177,12 +183,15 @@ public final class VenueSession {
 
         /** A child with an impossible size stays in its list, so that it is still looked for, and cancelled if need be. */
         private ListedChild vetted(ListedChild child) {
-            if (ReportCheck.sound(child)) {
+            if (check().sound(child)) {
                 return child;
             }
             gateway.impossibleFigures().inList(child.childId());
-            return new ListedChild(
-                    child.childId(), child.symbol(), child.side(), child.open(), child.cancelledOnRequest(), 0);
+            return new ListedChild(child.childId(), child.symbol(), child.side(), child.open(), child.reason(), 0, 0);
+        }
+
+        private ReportCheck check() {
+            return new ReportCheck(gateway.terms().sizeStep());
         }
 
         private boolean live() {

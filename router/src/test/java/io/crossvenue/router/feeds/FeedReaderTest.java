@@ -3,6 +3,7 @@ package io.crossvenue.router.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -42,7 +43,8 @@ class FeedReaderTest {
     void connect() {
         Host host = world.machine("router").start();
         Loop loop = host.newLoop("shard");
-        reader = new Feeds(host, loop, List.of(new Feeds.Source("alder", this::dial)), 1).join(loop, market);
+        reader = new Feeds(host, loop, List.of(new Feeds.Source("alder", SessionPace.BRISK, this::dial)), 1)
+                .join(loop, market);
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         change(new DeskChange.PutVenues(List.of(new VenueTerms("alder", Finality.ORDERED, 100, 100, 0, free))));
         list("other", "OTHER");

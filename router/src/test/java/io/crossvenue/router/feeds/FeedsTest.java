@@ -3,6 +3,7 @@ package io.crossvenue.router.feeds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -47,7 +48,8 @@ class FeedsTest {
     @BeforeEach
     void connect() {
         host = world.machine("router").start();
-        feeds = new Feeds(host, host.newLoop("feeds"), List.of(new Feeds.Source("alder", this::dial)), 3);
+        feeds = new Feeds(
+                host, host.newLoop("feeds"), List.of(new Feeds.Source("alder", SessionPace.BRISK, this::dial)), 3);
         first = new Held(0);
         venue.opened();
         second = new Held(1);

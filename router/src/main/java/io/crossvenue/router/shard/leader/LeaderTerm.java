@@ -121,6 +121,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                                 context.host(),
                                 this,
                                 leader.gateway(name),
+                                venue.adapter().pace(),
                                 context.dialer(loop, shard, venue, terms.logonName(), reports),
                                 this::whenConfirmed,
                                 text -> alert(name, text)));

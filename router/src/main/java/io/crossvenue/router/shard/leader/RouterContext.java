@@ -104,6 +104,7 @@ public record RouterContext(
     private Feeds.Source feedOf(RouterSettings.VenueEndpoint venue, Loop loop) {
         return new Feeds.Source(
                 venue.terms().name(),
+                venue.adapter().pace(),
                 listener -> new GuardedFeed(
                         new VenueAccess(venue.address(), loop, networkTo(venue), "", clock.ofCluster()::micros),
                         venue.adapter()::openFeed,
