@@ -1,6 +1,6 @@
 package io.crossvenue.core;
 
-/** Branches that healthy trading seldom takes. They are counted, for metrics and for the simulator's coverage. */
+/** Plans, and the branches that healthy trading seldom takes. They are counted, for metrics and for the simulator's coverage. */
 public enum RoutingEvent {
     INTENT_ABANDONED,
     INTENT_INHERITED,
@@ -15,6 +15,7 @@ public enum RoutingEvent {
     END_BEFORE_FILLS,
     FILL_SUSPECTED_FROM_FEED,
     CHANGE_FOUND_BY_LIST,
+    ORDER_PLANNED,
     ORDER_UNANSWERED,
     ORDER_WAITED_FOR_VENUE,
     RESTING_CHILD_MOVED,

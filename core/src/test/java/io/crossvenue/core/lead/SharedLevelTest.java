@@ -22,7 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The feed can be ahead of a child's reports or behind them. No size is subtracted twice. */
 class SharedLevelTest {
@@ -167,7 +166,6 @@ class SharedLevelTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A new order is planned before the next look", withExceptions = AssertionError.class)
     void soDoesOneWhoseHeldSizeLeftTheFeed() {
         long earlier = waitWithAFallbackOnB(100);
 
@@ -222,7 +220,7 @@ class SharedLevelTest {
     }
 
     @Test
-    void anOrderWhoseChildMissedWaitsForALaterOrdersSecondTry() {
+    void anOrderWhoseChildMissedGoesBeforeALaterOrdersSecondTry() {
         shard.b.asks(5_000, 100);
         shard.a.asks(5_100, 100);
         long older = shard.buy(TimeInForce.IOC);
@@ -232,11 +230,8 @@ class SharedLevelTest {
         shard.a.reports(ChildState.REJECTED, 0);
         shard.waitMillis(5);
 
-        shard.cancel(later);
-        shard.a.reports(ChildState.REJECTED, 0);
-        shard.waitMillis(5);
-
         assertThat(pricesOf(older)).containsExactly(5_000, 5_100);
+        assertThat(pricesOf(later)).containsExactly(5_100);
     }
 
     @ParameterizedTest

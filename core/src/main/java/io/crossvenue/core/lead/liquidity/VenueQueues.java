@@ -5,8 +5,6 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 
 /** For each venue, the orders that wait to send it a child, oldest first. Each will need one of its messages. */
 public final class VenueQueues {
@@ -15,8 +13,8 @@ public final class VenueQueues {
 
     private final Map<String, List<Long>> queues = new HashMap<>();
 
-    /** The orders with a share that waits, for a venue or for a doubt, oldest first. */
-    public final Set<Long> waiting = new TreeSet<>();
+    /** How many orders have a share that waits, for a venue or for a doubt. */
+    public int waiting;
 
     public void join(String venue, long order) {
         List<Long> queue = queues.computeIfAbsent(venue, name -> new ArrayList<>());

@@ -30,7 +30,7 @@ public final class ChildEnds {
     private final ReservedPrices reserved;
     private final SteppingAside aside;
     private final ChildEffects effects;
-    private final WaitingHolders holders;
+    private final WaitingOrders queued;
     private final Time time;
 
     ChildEnds(
@@ -41,7 +41,7 @@ public final class ChildEnds {
             ReservedPrices reserved,
             SteppingAside aside,
             ChildEffects effects,
-            WaitingHolders holders,
+            WaitingOrders queued,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -50,7 +50,7 @@ public final class ChildEnds {
         this.reserved = reserved;
         this.aside = aside;
         this.effects = effects;
-        this.holders = holders;
+        this.queued = queued;
         this.time = time;
     }
 
@@ -60,9 +60,8 @@ public final class ChildEnds {
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order.key().contract(), child.venue());
-            Book book = child.state() == ChildState.CANCELLED ? liquidity.bookOf(order, child) : null;
-            if (book != null) {
-                holders.childFellShort(number, book);
+            if (child.state() == ChildState.CANCELLED) {
+                queued.childFellShort(order);
             }
         }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());

@@ -23,6 +23,7 @@ import io.crossvenue.core.plan.Planner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -52,6 +53,7 @@ public final class ChildRecalls {
     private final HeldBackOrders heldBack;
     private final Offers offers;
     private final Colleagues colleagues;
+    private final WaitingOrders queued;
     private final Time time;
     private final Consumer<RoutingEvent> events;
 
@@ -69,7 +71,7 @@ public final class ChildRecalls {
         HAS_FREE_SIZE
     }
 
-    public ChildRecalls(
+    ChildRecalls(
             Proposals proposals,
             Liquidity liquidity,
             OrderScheduler scheduler,
@@ -78,6 +80,7 @@ public final class ChildRecalls {
             HeldBackOrders heldBack,
             Offers offers,
             Colleagues colleagues,
+            WaitingOrders queued,
             Time time,
             Consumer<RoutingEvent> events) {
         this.proposals = proposals;
@@ -88,6 +91,7 @@ public final class ChildRecalls {
         this.heldBack = heldBack;
         this.offers = offers;
         this.colleagues = colleagues;
+        this.queued = queued;
         this.time = time;
         this.events = events;
     }
@@ -312,7 +316,8 @@ public final class ChildRecalls {
                     .map(offer -> offers.inAllRounds(taker, offer))
                     .toList();
             List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
-            if (worthMoving(order, work, child, legs)) {
+            if (worthMoving(order, work, child, legs)
+                    && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
                 // It is in doubt, since the child may fill before its cancel arrives.

@@ -79,7 +79,7 @@ final class Offers {
         boolean colleague =
                 liquidity.own(book).meets(taker.side(), taker.terms().yesLimit());
         long neededNs = Math.max(0, colleague ? 4 * tripNs - keptNs : tripNs - keptNs / 2);
-        return taker.time().waitNs() - neededNs - gateway.sendingNs(liquidity.queues.waiting.size());
+        return taker.time().waitNs() - neededNs - gateway.sendingNs(liquidity.queues.waiting);
     }
 
     /**

@@ -169,8 +169,11 @@ final class OrderPlanner {
             if (liquidity.awaitsFeeds(order) || offers.hasSizeToAwait(taker)) {
                 steps.add(hidden);
             }
-        } else if ((leftNs > 0 && worthAnotherLook(order)) || (leftNs > LAST_LOOK_NS && offers.hasSizeToAwait(taker))) {
-            steps.add(hidden);
+        } else if (leftNs > 0 && anotherLookNs(order) > 0) {
+            steps.add(new PlanStep.Wait(
+                    PlanStep.Reason.HIDDEN_SIZE, taker.size(), Math.min(leftNs, anotherLookNs(order))));
+        } else if (leftNs > LAST_LOOK_NS && offers.hasSizeToAwait(taker)) {
+            steps.add(new PlanStep.Wait(PlanStep.Reason.HIDDEN_SIZE, taker.size(), leftNs - LAST_LOOK_NS));
         } else if (order.unsettledChildren().stream()
                 .allMatch(child -> child.state().ended())) {
             steps.add(
@@ -184,10 +187,10 @@ final class OrderPlanner {
     }
 
     /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
-    private boolean worthAnotherLook(Order order) {
+    private long anotherLookNs(Order order) {
         long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
-        return ageMillis < Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND)
-                && (order.filled() > 0 || liquidity.awaitsFeeds(order));
+        long leftMillis = Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND) - ageMillis;
+        return leftMillis > 0 && (order.filled() > 0 || liquidity.awaitsFeeds(order)) ? leftMillis * Time.MILLIS : 0;
     }
 
     /** Whether none of the order's books is known, and one may soon be. */

@@ -42,7 +42,11 @@ public final class OrderScheduler {
 
     @Nullable
     OrderWork remove(long order) {
-        return works.remove(order);
+        OrderWork work = works.remove(order);
+        if (work != null) {
+            work.alarm.cancel();
+        }
+        return work;
     }
 
     /** Whether the order may send a child to this book now. */

@@ -24,7 +24,9 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -49,7 +51,7 @@ public final class Routing implements Decisions.Decider {
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
-    private final WaitingHolders holders = new WaitingHolders();
+    private final WaitingOrders queued;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -77,7 +79,8 @@ public final class Routing implements Decisions.Decider {
         allowance = new ChildAllowance(proposals, tactics, events);
         ChildPlanner splitter = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
-        waits = new Waits(liquidity, scheduler, reserved, holders, time, events);
+        queued = new WaitingOrders(liquidity, scheduler, time);
+        waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
         Offers offers = new Offers(liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
@@ -91,23 +94,24 @@ public final class Routing implements Decisions.Decider {
                 new HeldBackOrders(liquidity, time, decisions.reviews),
                 offers,
                 colleagues,
+                queued,
                 time,
                 events);
         planner = new OrderPlanner(
                 proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
-        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, holders, time);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, queued, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
     public int waiting() {
-        return waits.count();
+        return liquidity.queues.waiting;
     }
 
     /** Decides for an order that has just been submitted, which always gets one round. */
     public void arrive(long number, Colleagues.Choice surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         work.arrival = surveyed;
-        decideAlone(number);
+        decide(number);
         work.arrival = null;
     }
 
@@ -145,11 +149,6 @@ public final class Routing implements Decisions.Decider {
 
     @Override
     public void decide(long number) {
-        holders.serveBefore(number, this::decideAlone);
-        decideAlone(number);
-    }
-
-    private void decideAlone(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
         if (order == null) {
             return;
@@ -174,7 +173,8 @@ public final class Routing implements Decisions.Decider {
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
             allowance.renew(order);
-            waits.renew(order, work, tend(proposals.order(number), work));
+            List<PlanStep.Wait> planned = tend(proposals.order(number), work);
+            waits.renew(proposals.order(number), work, planned);
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {
@@ -230,7 +230,40 @@ public final class Routing implements Decisions.Decider {
         if (work.waiting.priority == null) {
             work.waiting.priority = liquidity.priority(order);
         }
-        return carryOut(order, work, planner.plan(order, scheduler.taker(order, work, size)));
+        return carryOut(order, work, planInTurn(order, work, size));
+    }
+
+    /** No order takes size that an earlier one is waiting to use. Each such order is planned first, and then this one again. */
+    private List<PlanStep> planInTurn(Order order, OrderWork work, long size) {
+        Set<Long> served = new HashSet<>(0);
+        while (true) {
+            List<PlanStep> plan = planner.plan(order, scheduler.taker(order, work, size));
+            events.accept(RoutingEvent.ORDER_PLANNED);
+            long earlier = SideQueue.NOBODY;
+            for (PlanStep step : plan) {
+                for (Offer leg : taken(step)) {
+                    earlier = Math.min(earlier, queued.firstBefore(order, leg, served));
+                }
+            }
+            if (earlier == SideQueue.NOBODY) {
+                return plan;
+            }
+            served.add(earlier);
+            decide(earlier);
+            if (work.arrival != null) {
+                work.arrival = survey.choose(order.key().contract(), order.terms());
+            }
+        }
+    }
+
+    /** The size that a step puts out of earlier orders' reach. */
+    private static List<Offer> taken(PlanStep step) {
+        if (step instanceof PlanStep.Take take) {
+            return List.of(take.leg());
+        }
+        return step instanceof PlanStep.Recall recall && recall.then() != null
+                ? recall.then().held()
+                : List.of();
     }
 
     /** Returns the waits that are left to begin. */

@@ -8,6 +8,7 @@ import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -20,36 +21,29 @@ import java.util.function.Predicate;
  * a leg waits for colleagues until they have left or its time is up.
  */
 final class Waits {
-    private static final long LOOK_NS = 3 * Time.MILLIS;
-    /** Each time this many more orders wait, they all look less often, so that looking never fills the thread. */
-    private static final int WAITING_PER_LOOK = 30;
+    /** An order that never expires may wait for ever, which no clock can count to. */
+    private static final long ALARM_NS_MAX = 60_000 * Time.MILLIS;
 
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final ReservedPrices reserved;
-    private final WaitingHolders holders;
+    private final WaitingOrders queued;
     private final Time time;
     private final Consumer<RoutingEvent> events;
-    private boolean lookIsDue;
 
     Waits(
             Liquidity liquidity,
             OrderScheduler scheduler,
             ReservedPrices reserved,
-            WaitingHolders holders,
+            WaitingOrders queued,
             Time time,
             Consumer<RoutingEvent> events) {
         this.liquidity = liquidity;
         this.scheduler = scheduler;
         this.reserved = reserved;
-        this.holders = holders;
+        this.queued = queued;
         this.time = time;
         this.events = events;
-    }
-
-    /** How many orders are looked at every few milliseconds. */
-    int count() {
-        return liquidity.queues.waiting.size();
     }
 
     /**
@@ -61,7 +55,7 @@ final class Waits {
         if (waiting.sinceNs != OrderWork.NEVER) {
             liquidity.own(order.key().contract()).release(owner(order));
             liquidity.queues.leaveAll(order.number());
-            holders.released(order.number());
+            queued.lifted(order);
         }
         waiting.inVain.removeIf(way -> way.children().isEmpty());
         waiting.blocked.removeIf(way -> {
@@ -101,14 +95,16 @@ final class Waits {
     /** Call it after each decision, with all the other waits of the order's plan. */
     void renew(Order order, OrderWork work, List<PlanStep.Wait> waits) {
         Waiting waiting = work.waiting;
-        boolean looks = false;
+        List<PlanStep.Wait> watched = new ArrayList<>(0);
         boolean doubts = false;
         for (PlanStep.Wait wait : waits) {
-            looks |= begin(order, work, wait);
+            if (begin(order, work, wait)) {
+                watched.add(wait);
+            }
             doubts |= wait.reason() == PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT;
         }
-        if (!looks && waiting.sinceNs != OrderWork.NEVER) {
-            liquidity.queues.waiting.remove(order.number());
+        queued.planned(order, watched);
+        if (watched.isEmpty()) {
             waiting.sinceNs = OrderWork.NEVER;
         }
         if (!doubts) {
@@ -116,7 +112,7 @@ final class Waits {
         } else if (waiting.doubtsSinceNs == OrderWork.NEVER) {
             waiting.doubtsSinceNs = time.nowNs();
         }
-        if (!looks && waiting.blocked.isEmpty()) {
+        if (watched.isEmpty() && waiting.blocked.isEmpty()) {
             waiting.priority = null;
         }
         // Colleagues who rested again while the order still wants the size behind them would have to step aside twice.
@@ -156,31 +152,14 @@ final class Waits {
         }
         for (Offer leg : wait.held()) {
             liquidity.own(leg.book()).yieldToEarlier(owner(order), order.number());
-            holders.holds(order.number(), leg);
         }
-        lookSoon(order, work, wait.forNs());
-        return true;
-    }
-
-    private void lookSoon(Order order, OrderWork work, long withinNs) {
         if (work.waiting.sinceNs == OrderWork.NEVER) {
             work.waiting.sinceNs = time.nowNs();
-            liquidity.queues.waiting.add(order.number());
         }
-        long lookNs = LOOK_NS * (1 + count() / WAITING_PER_LOOK);
-        if (withinNs > 0 && withinNs < lookNs) {
-            scheduler.later(order, work, withinNs);
+        if (wait.forNs() > 0) {
+            scheduler.later(order, work, Math.min(wait.forNs(), ALARM_NS_MAX));
         }
-        if (!lookIsDue) {
-            lookIsDue = true;
-            time.after(lookNs, this::look);
-        }
-    }
-
-    /** All look together, oldest first, so that size which has come free goes to the order that has waited longest. */
-    private void look() {
-        lookIsDue = false;
-        List.copyOf(liquidity.queues.waiting).forEach(scheduler::now);
+        return true;
     }
 
     private void openCleared(Order order, Waiting waiting, Predicate<String> venues) {

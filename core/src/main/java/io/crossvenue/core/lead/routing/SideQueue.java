@@ -1,0 +1,233 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The orders that wait to take on one side of a contract, in order of arrival. It finds the oldest one that some size
+ * would serve, without visiting those that hold something better or whose limits rule it out. All prices are of YES.
+ */
+final class SideQueue {
+    /** In place of an order's number. It is later than every real one. */
+    static final long NOBODY = Long.MAX_VALUE;
+
+    private final Liquidity liquidity;
+    private final String contract;
+    private final Side side;
+    private final Map<Long, Waiter> waiters = new HashMap<>();
+    /** The same orders by {@link Waiter#costToBeat}, and then by number. */
+    private final NavigableMap<Long, NavigableMap<Long, Waiter>> byCostToBeat = new TreeMap<>();
+
+    private final Map<BookLevel, Holders> holders = new LinkedHashMap<>();
+
+    private record BookLevel(Book book, int price) {}
+
+    /**
+     * A level with size that an order might take.
+     *
+     * @param hindered it is too small for a child, or a colleague's order is in the way
+     */
+    private record Opening(Book book, int price, boolean hindered) {}
+
+    private static final class Waiter {
+        final Order order;
+        final List<BookLevel> held = new ArrayList<>(2);
+        /** Only size that costs less than this, net of fees, is of use to the order. */
+        long costToBeat;
+        /** Its last plan saw these and left them, so they are no reason to plan it again. */
+        List<Opening> declined = List.of();
+
+        Waiter(Order order) {
+            this.order = order;
+        }
+    }
+
+    /** What each order holds of one level. */
+    private static final class Holders {
+        final NavigableMap<Long, Long> sizes = new TreeMap<>();
+        long total;
+
+        void remove(long order) {
+            total -= Objects.requireNonNullElse(sizes.remove(order), 0L);
+        }
+    }
+
+    SideQueue(Liquidity liquidity, String contract, Side side) {
+        this.liquidity = liquidity;
+        this.contract = contract;
+        this.side = side;
+    }
+
+    boolean isEmpty() {
+        return waiters.isEmpty();
+    }
+
+    Stream<Order> orders() {
+        return waiters.values().stream().map(waiter -> waiter.order);
+    }
+
+    /** Call it once the waits have claimed what they hold. */
+    void join(Order order, List<PlanStep.Wait> waits) {
+        Waiter waiter = new Waiter(order);
+        long dearest = Long.MIN_VALUE;
+        for (PlanStep.Wait wait : waits) {
+            for (Offer leg : wait.held()) {
+                for (Level level : leg.levels()) {
+                    BookLevel at = new BookLevel(leg.book(), yesPrice(order, level));
+                    Holders those = holders.computeIfAbsent(at, first -> new Holders());
+                    those.sizes.merge(order.number(), level.size(), Long::sum);
+                    those.total += level.size();
+                    waiter.held.add(at);
+                    dearest = Math.max(dearest, netCost(at.book, at.price));
+                }
+            }
+            if (Offer.size(wait.held()) < wait.size()) {
+                dearest = Math.max(dearest, pastLimit(order));
+            }
+        }
+        boolean leftOver = waits.stream().mapToLong(PlanStep.Wait::size).sum() < order.free();
+        waiters.put(order.number(), waiter);
+        index(waiter, leftOver ? pastLimit(order) : dearest);
+        waiter.declined = openings(waiter.costToBeat);
+    }
+
+    void leave(long order) {
+        Waiter waiter = Objects.requireNonNull(waiters.remove(order));
+        unindex(waiter);
+        for (BookLevel at : waiter.held) {
+            holders.computeIfPresent(at, (same, those) -> {
+                those.remove(order);
+                return those.sizes.isEmpty() ? null : those;
+            });
+        }
+    }
+
+    /** The oldest order that could use some of the size that is now free. */
+    long firstForFreeSize() {
+        noteDisplaced();
+        return isEmpty() ? NOBODY : firstFor(openings(byCostToBeat.lastKey()), NOBODY, Set.of());
+    }
+
+    /** The oldest order that came before the taker and could use some of the leg, leaving out those that have had their turn. */
+    long firstBefore(Order taker, Offer leg, Set<Long> served) {
+        noteDisplaced();
+        List<Opening> taken = new ArrayList<>(leg.levels().size());
+        for (Level level : leg.levels()) {
+            taken.add(opening(leg.book(), yesPrice(taker, level), leg.size()));
+        }
+        return firstFor(taken, taker.number(), served);
+    }
+
+    private long firstFor(List<Opening> openings, long before, Set<Long> served) {
+        long first = before;
+        for (Opening opening : openings) {
+            long cost = netCost(opening.book, opening.price);
+            for (NavigableMap<Long, Waiter> alike :
+                    byCostToBeat.tailMap(cost, false).values()) {
+                for (Waiter waiter : alike.headMap(first).values()) {
+                    if (!waiter.declined.contains(opening)
+                            && waiter.order.terms().options().allows(opening.book.venue())
+                            && !served.contains(waiter.order.number())) {
+                        first = waiter.order.number();
+                        break;
+                    }
+                }
+            }
+        }
+        return first == before ? NOBODY : first;
+    }
+
+    /** When a level no longer has all that is held of it, its newest holders can use anything within their limits again. */
+    private void noteDisplaced() {
+        holders.entrySet().removeIf(entry -> {
+            Holders those = entry.getValue();
+            long left = leftFor(those, entry.getKey());
+            while (those.total > left) {
+                Waiter newest = Objects.requireNonNull(waiters.get(those.sizes.lastKey()));
+                those.remove(newest.order.number());
+                unindex(newest);
+                index(newest, pastLimit(newest.order));
+            }
+            return those.sizes.isEmpty();
+        });
+    }
+
+    private long leftFor(Holders those, BookLevel at) {
+        if (!liquidity.ready(at.book) && !liquidity.expected(at.book)) {
+            return 0;
+        }
+        long shown = at.book.side(side.opposite()).sizeAt(at.price);
+        return Math.min(shown, ours(at.book).freeSize(side, at.price, shown + those.total));
+    }
+
+    /** The levels with free size that costs less than this, on the venues that can take a child. */
+    private List<Opening> openings(long costToBeat) {
+        List<Opening> openings = new ArrayList<>(0);
+        for (Book book : liquidity.books(contract)) {
+            Ladder ladder = book.side(side.opposite());
+            for (int rank = 0; rank < ladder.depth() && netCost(book, ladder.price(rank)) < costToBeat; rank++) {
+                long free = ours(book).freeSize(side, ladder.price(rank), ladder.size(rank));
+                if (free > 0 && liquidity.ready(book)) {
+                    openings.add(opening(book, ladder.price(rank), free));
+                }
+            }
+        }
+        return openings;
+    }
+
+    private Opening opening(Book book, int price, long size) {
+        return new Opening(
+                book,
+                price,
+                size < liquidity.rules(book).minTakingSize() || ours(book).meets(side, price));
+    }
+
+    private OwnBook ours(Book book) {
+        OwnBook ours = liquidity.own(book);
+        ours.expireClaims(book.feed());
+        return ours;
+    }
+
+    private void index(Waiter waiter, long costToBeat) {
+        waiter.costToBeat = costToBeat;
+        byCostToBeat.computeIfAbsent(costToBeat, first -> new TreeMap<>()).put(waiter.order.number(), waiter);
+    }
+
+    private void unindex(Waiter waiter) {
+        byCostToBeat.computeIfPresent(waiter.costToBeat, (cost, alike) -> {
+            alike.remove(waiter.order.number());
+            return alike.isEmpty() ? null : alike;
+        });
+    }
+
+    private long netCost(Book book, int price) {
+        return side.cost(Offer.level(book, liquidity.rules(book), Outcome.YES, side, price, 0)
+                .netMicros());
+    }
+
+    private long pastLimit(Order order) {
+        return side.cost(order.terms().yesLimit() * Dollars.MICROS_PER_PRICE_UNIT) + 1;
+    }
+
+    private static int yesPrice(Order order, Level level) {
+        return order.terms().outcome().price(level.price(), Outcome.YES);
+    }
+}

@@ -1,0 +1,162 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses which waiting orders are planned again. Claims lapse and venues get room with no event to say so, so it looks
+ * every few milliseconds. A look costs the same however many orders wait, because it wakes only these:
+ *
+ * <ul>
+ *   <li>The first order of each line, which is the orders that wait for one thing. If its wait is over, the next is woken.
+ *   <li>On each side of a contract, the oldest order that free size would serve. If it takes some, the next is woken.
+ *   <li>A few of those that were planned longest ago, for causes that only a whole plan can see.
+ * </ul>
+ */
+final class WaitingOrders {
+    private static final long LOOK_NS = 2 * Time.MILLIS;
+    /** Each order that a look wakes puts the next look off by this much, so that looking never fills the thread. */
+    private static final long PAUSE_EACH_NS = Time.MILLIS / 10;
+    /** A look wakes at most so many orders only because their plans have reached this age. */
+    private static final int STALE_PER_LOOK = 4;
+
+    private static final long STALE_NS = 25 * Time.MILLIS;
+
+    private final Liquidity liquidity;
+    private final OrderScheduler scheduler;
+    private final Time time;
+    private final Map<ContractSide, SideQueue> queues = new LinkedHashMap<>();
+    private final Map<Line, NavigableSet<Long>> lines = new LinkedHashMap<>();
+    /** By order, the one that was planned longest ago first. */
+    private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
+
+    private boolean lookIsDue;
+
+    private record ContractSide(String contract, Side side) {
+        static ContractSide of(Order order) {
+            return new ContractSide(order.key().contract(), order.terms().yesSide());
+        }
+    }
+
+    /** What a line waits for. A venue's messages are shared by all contracts, so its line has no queue and no price. */
+    private record Line(PlanStep.Reason reason, @Nullable ContractSide queue, String venue, int price) {}
+
+    /** @param freeSize how much of the order was at no venue after that plan */
+    private record Ticket(List<Line> lines, long plannedNs, long freeSize) {}
+
+    WaitingOrders(Liquidity liquidity, OrderScheduler scheduler, Time time) {
+        this.liquidity = liquidity;
+        this.scheduler = scheduler;
+        this.time = time;
+    }
+
+    /** The oldest waiting order that came before the taker and could use some of the leg, or {@link SideQueue#NOBODY}. */
+    long firstBefore(Order taker, Offer leg, Set<Long> served) {
+        SideQueue queue = queues.isEmpty() ? null : queues.get(ContractSide.of(taker));
+        return queue == null ? SideQueue.NOBODY : queue.firstBefore(taker, leg, served);
+    }
+
+    /** Any child may have overtaken the one that fell short, so each order that waits doubts all the claims so far. */
+    void childFellShort(Order itsOrder) {
+        SideQueue queue = queues.get(ContractSide.of(itsOrder));
+        if (queue != null) {
+            queue.orders().forEach(order -> scheduler.workOf(order).waiting.priority = null);
+        }
+    }
+
+    /** The order has given up what it held, and is about to be planned. It keeps its places in the lines meanwhile. */
+    void lifted(Order order) {
+        queues.computeIfPresent(ContractSide.of(order), (key, queue) -> {
+            queue.leave(order.number());
+            return queue.isEmpty() ? null : queue;
+        });
+    }
+
+    /** Call it after each decision, with the order as that left it and the waits that are to be looked after. */
+    void planned(Order order, List<PlanStep.Wait> waits) {
+        Ticket old = tickets.isEmpty() ? null : tickets.remove(order.number());
+        List<Line> joined = waits.isEmpty() ? List.of() : join(order, waits);
+        liquidity.queues.waiting = tickets.size();
+        if (old == null) {
+            return;
+        }
+        for (Line line : old.lines) {
+            if (!joined.contains(line)) {
+                leave(line, order.number());
+            }
+        }
+        SideQueue queue = waits.isEmpty() || order.free() < old.freeSize ? queues.get(ContractSide.of(order)) : null;
+        long next = queue == null ? SideQueue.NOBODY : queue.firstForFreeSize();
+        if (next != SideQueue.NOBODY) {
+            scheduler.now(next);
+        }
+    }
+
+    private List<Line> join(Order order, List<PlanStep.Wait> waits) {
+        ContractSide key = ContractSide.of(order);
+        queues.computeIfAbsent(key, first -> new SideQueue(liquidity, key.contract, key.side))
+                .join(order, waits);
+        List<Line> joined = new ArrayList<>(2);
+        for (PlanStep.Wait wait : waits) {
+            if (wait.wanted().isEmpty()) {
+                joined.add(new Line(wait.reason(), key, "", 0));
+            }
+            for (Offer leg : wait.wanted()) {
+                joined.add(
+                        wait.reason() == PlanStep.Reason.VENUE_BUSY
+                                ? new Line(wait.reason(), null, leg.venue(), 0)
+                                : new Line(
+                                        wait.reason(),
+                                        key,
+                                        leg.venue(),
+                                        leg.levels().get(0).price()));
+            }
+        }
+        joined.forEach(
+                line -> lines.computeIfAbsent(line, first -> new TreeSet<>()).add(order.number()));
+        tickets.put(order.number(), new Ticket(joined, time.nowNs(), order.free()));
+        lookAfter(LOOK_NS);
+        return joined;
+    }
+
+    private void leave(Line line, long order) {
+        lines.computeIfPresent(line, (same, orders) -> {
+            if (orders.remove(order) && !orders.isEmpty() && orders.first() > order) {
+                scheduler.now(orders.first());
+            }
+            return orders.isEmpty() ? null : orders;
+        });
+    }
+
+    private void lookAfter(long delayNs) {
+        if (!lookIsDue && !tickets.isEmpty()) {
+            lookIsDue = true;
+            time.after(delayNs, this::look);
+        }
+    }
+
+    private void look() {
+        lookIsDue = false;
+        NavigableSet<Long> woken = new TreeSet<>();
+        lines.values().forEach(orders -> woken.add(orders.first()));
+        queues.values().forEach(queue -> woken.add(queue.firstForFreeSize()));
+        woken.remove(SideQueue.NOBODY);
+        tickets.entrySet().stream()
+                .limit(STALE_PER_LOOK)
+                .filter(ticket -> time.nowNs() - ticket.getValue().plannedNs >= STALE_NS)
+                .forEach(ticket -> woken.add(ticket.getKey()));
+        woken.forEach(scheduler::now);
+        lookAfter(LOOK_NS + woken.size() * PAUSE_EACH_NS);
+    }
+}
