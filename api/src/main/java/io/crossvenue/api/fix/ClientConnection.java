@@ -86,7 +86,10 @@ final class ClientConnection implements SessionApplication {
         trader = known.name();
         keyHash = hash;
         Lease asked = logon.lease();
-        lease = asked == null ? null : new SessionLease(tasks, front, asked, this::leaveCutOffRouter);
+        lease = asked == null
+                ? null
+                : new SessionLease(
+                        tasks, front, connections.apiThread.readClock().line(), asked, this::leaveCutOffRouter);
         heard(); // An engine that cannot log on yet is alive all the same.
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {

@@ -1,8 +1,10 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.TimeUnit;
 
@@ -15,12 +17,15 @@ final class SessionLease {
     private final Front front;
     private final Lease lease;
     private final Runnable leaveRouter;
+    private final ReadClock.Line line;
+    private Timing heard = Timing.NONE;
     private long heardNs;
     private long renewedNs;
     private boolean resting;
     private boolean owed;
 
-    SessionLease(SessionTasks tasks, Front front, Lease lease, Runnable leaveRouter) {
+    SessionLease(SessionTasks tasks, Front front, ReadClock.Line line, Lease lease, Runnable leaveRouter) {
+        this.line = line;
         this.tasks = tasks;
         this.front = front;
         this.lease = lease;
@@ -30,6 +35,7 @@ final class SessionLease {
 
     /** Call it before the message is handled, so that an order follows the renewal that it needs. */
     void heard() {
+        heard = line.next().ageless();
         heardNs = tasks.loop().nowNs();
         renewSoon();
     }
@@ -47,7 +53,7 @@ final class SessionLease {
                 renewSoon();
             }
         });
-        front.renewLease(lease, front.now()).whenComplete((saved, failure) -> {
+        front.renewLease(lease, heard).whenComplete((saved, failure) -> {
             if (failure == null) {
                 renewedNs = tasks.loop().nowNs();
             } else {
@@ -56,7 +62,7 @@ final class SessionLease {
         });
     }
 
-    /** An engine must not trade on in the belief that it has a lease. Nor may repeats keep a silent engine's lease alive. */
+    /** An engine must not trade on in the belief that it has a lease. A repeat keeps the date of the last message. */
     private void refused(Refusal refusal) {
         if (refusal.code() == RefusalCode.TOO_MANY) {
             tasks.session().end("the lease cannot begin: " + refusal.detail());

@@ -16,6 +16,9 @@ public final class CancelAllBars {
     /** For each trader. Past it the older half become one bar on all the trader's orders, so no cancel is refused for room. */
     static final int BARS_MAX = 1_000;
 
+    /** For each trader, which makes 100,000 cancels whose repeats are recognised. */
+    static final int FOLDS_MAX = 200;
+
     private final Map<String, OfTrader> byTrader = new TreeMap<>();
 
     /**
@@ -44,12 +47,20 @@ public final class CancelAllBars {
         /** In the order in which they were saved. */
         final List<Bar> bars = new ArrayList<>();
 
+        /** Oldest first. */
+        final List<FoldedCancels> folds = new ArrayList<>();
+
         /** No bar is later. It spares most submits a search. */
         long latestMicros;
     }
 
-    public CancelAllBars(List<Bar> stored) {
+    public CancelAllBars(List<Bar> stored, List<FoldedCancels> folds) {
         stored.forEach(this::append);
+        folds.forEach(fold -> of(fold.trader()).folds.add(fold));
+    }
+
+    public List<FoldedCancels> folds() {
+        return byTrader.values().stream().flatMap(own -> own.folds.stream()).toList();
     }
 
     public List<Bar> all() {
@@ -58,21 +69,39 @@ public final class CancelAllBars {
 
     public boolean has(Bar bar) {
         OfTrader own = byTrader.get(bar.orders.trader());
-        return own != null && own.bars.stream().anyMatch(saved -> saved.isRepeatedBy(bar));
+        if (own == null) {
+            return false;
+        }
+        List<Long> fingerprints = own.folds.isEmpty() ? List.of() : FoldedCancels.ofEarlierAttempts(bar);
+        return own.bars.stream().anyMatch(saved -> saved.isRepeatedBy(bar))
+                || own.folds.stream().anyMatch(fold -> fold.hasAnyOf(fingerprints));
+    }
+
+    /** Whether a cancel of this date may have been saved and then forgotten, for its age or for the number that followed. */
+    public boolean mayHaveForgotten(String trader, ChangeDate date, long nowMicros) {
+        OfTrader own = byTrader.get(trader);
+        return nowMicros - date.latestMicros() >= KEPT_MICROS / 2
+                || (own != null
+                        && own.folds.size() == FOLDS_MAX
+                        && date.latestMicros() <= own.folds.get(0).throughMicros());
     }
 
     public void add(Bar bar) {
-        List<Bar> bars = append(bar);
-        if (bars.size() > BARS_MAX) {
-            List<Bar> older = bars.subList(0, BARS_MAX / 2);
-            long throughMicros = older.stream()
-                    .mapToLong(each -> each.date.latestMicros())
-                    .max()
-                    .orElseThrow();
+        OfTrader own = append(bar);
+        if (own.bars.size() > BARS_MAX) {
+            List<Bar> older = own.bars.subList(0, BARS_MAX / 2);
+            FoldedCancels fold = FoldedCancels.of(older);
             older.clear();
-            bars.add(
+            own.bars.add(
                     0,
-                    new Bar(OrderSelection.allOf(bar.orders.trader()), ChangeDate.at(throughMicros), RequestName.NONE));
+                    new Bar(
+                            OrderSelection.allOf(fold.trader()),
+                            ChangeDate.at(fold.throughMicros()),
+                            RequestName.NONE));
+            own.folds.add(fold);
+            if (own.folds.size() > FOLDS_MAX) {
+                own.folds.remove(0);
+            }
         }
     }
 
@@ -93,15 +122,20 @@ public final class CancelAllBars {
         boolean any = false;
         for (OfTrader own : byTrader.values()) {
             any |= own.bars.removeIf(bar -> Math.abs(atMicros - bar.date.latestMicros()) > KEPT_MICROS);
+            any |= own.folds.removeIf(fold -> Math.abs(atMicros - fold.throughMicros()) > KEPT_MICROS);
         }
-        byTrader.values().removeIf(own -> own.bars.isEmpty());
+        byTrader.values().removeIf(own -> own.bars.isEmpty() && own.folds.isEmpty());
         return any;
     }
 
-    private List<Bar> append(Bar bar) {
-        OfTrader own = byTrader.computeIfAbsent(bar.orders.trader(), trader -> new OfTrader());
+    private OfTrader of(String trader) {
+        return byTrader.computeIfAbsent(trader, name -> new OfTrader());
+    }
+
+    private OfTrader append(Bar bar) {
+        OfTrader own = of(bar.orders.trader());
         own.latestMicros = Math.max(own.latestMicros, bar.date.latestMicros());
         own.bars.add(bar);
-        return own.bars;
+        return own;
     }
 }

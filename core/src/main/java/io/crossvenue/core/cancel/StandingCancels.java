@@ -13,19 +13,23 @@ public final class StandingCancels {
 
     /** As a snapshot stores them. */
     public record State(
-            List<CancelAllBars.Bar> cancelAlls, List<IdBars.Bar> ids, List<Lease> leases, DismissedIds dismissed) {
-        public static final State NONE = new State(List.of(), List.of(), List.of(), DismissedIds.NONE);
+            List<CancelAllBars.Bar> cancelAlls,
+            List<IdBars.Bar> ids,
+            List<Lease> leases,
+            DismissedIds dismissed,
+            List<FoldedCancels> folds) {
+        public static final State NONE = new State(List.of(), List.of(), List.of(), DismissedIds.NONE, List.of());
     }
 
     public StandingCancels(State stored) {
-        cancelAlls = new CancelAllBars(stored.cancelAlls);
+        cancelAlls = new CancelAllBars(stored.cancelAlls, stored.folds);
         ids = new IdBars(stored.ids);
         leases = new Leases(stored.leases);
         dismissed = stored.dismissed;
     }
 
     public State state() {
-        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed);
+        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed, cancelAlls.folds());
     }
 
     public CancelAllBars cancelAlls() {

@@ -390,9 +390,9 @@ public final class Ledger {
         listener.rulesChanged();
     }
 
-    /** Whether the version lies in a {@link VersionGap}. */
+    /** Whether the version may lie in a {@link VersionGap}. */
     public boolean skipped(long other) {
-        return versionGaps.stream().anyMatch(gap -> gap.holds(other));
+        return VersionGap.mayHold(versionGaps, other);
     }
 
     boolean skipTo(long count) {

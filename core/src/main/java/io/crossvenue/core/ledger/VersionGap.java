@@ -8,11 +8,16 @@ import java.util.stream.Stream;
  * that names one got it from a history that was lost in a restore, or from another cluster.
  */
 public record VersionGap(long after, long before) {
-    /** A cursor from before so many elections gets the benefit of the doubt. */
+
     private static final int KEPT_MAX = 1_000;
 
-    boolean holds(long version) {
-        return after < version && version < before;
+    /**
+     * Whether a cursor at this version may be from another history. Before the oldest of these gaps there may have been others,
+     * which were dropped, or which a release up to 0.4.0 did not record.
+     */
+    static boolean mayHold(List<VersionGap> gaps, long version) {
+        return (version > 0 && !gaps.isEmpty() && version < gaps.get(0).before)
+                || gaps.stream().anyMatch(gap -> gap.after < version && version < gap.before);
     }
 
     /** The newest of the earlier gaps, and then this one. */

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -61,6 +62,35 @@ class StandingCancelsTest {
         assertThat(bars.datesFrom(count, new OrderKey("ann", "C1", "o"), BUY)).isEmpty();
         assertThat(bars.forgetOld(count + CancelAllBars.KEPT_MICROS + 1)).isTrue();
         assertThat(cancels.state()).isEqualTo(StandingCancels.State.NONE);
+    }
+
+    @Test
+    void aFoldedCancelsRepeatIsRecognisedInASnapshotUntilTheFoldsAreFull() {
+        OrderSelection all = OrderSelection.allOf("ann");
+        ChangeDate first = new ChangeDate(1, 1, 7, 0);
+        ChangeDate elsewhere = new ChangeDate(1, 1, 8, 0);
+        IntConsumer cancel =
+                n -> cancels.cancelAlls().add(new CancelAllBars.Bar(all, new ChangeDate(n, n, 9, n), RequestName.NONE));
+        cancels.cancelAlls().add(new CancelAllBars.Bar(all, first, new RequestName(5, false)));
+        IntStream.range(2, 3_000).forEach(cancel);
+
+        CancelAllBars restored = new StandingCancels(cancels.state()).cancelAlls();
+        assertThat(restored.has(new CancelAllBars.Bar(all, first, RequestName.NONE)))
+                .isTrue();
+        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, true))))
+                .isTrue();
+        assertThat(restored.has(new CancelAllBars.Bar(all, elsewhere, new RequestName(5, false))))
+                .isFalse();
+        assertThat(restored.has(
+                        new CancelAllBars.Bar(new OrderSelection("ann", "C", null, "", ""), first, RequestName.NONE)))
+                .isFalse();
+        assertThat(restored.mayHaveForgotten("ann", first, 3_000)).isFalse();
+
+        IntStream.range(3_000, 110_000).forEach(cancel);
+        assertThat(cancels.state().folds()).hasSize(CancelAllBars.FOLDS_MAX);
+        assertThat(cancels.cancelAlls().mayHaveForgotten("ann", first, 110_000)).isTrue();
+        assertThat(cancels.cancelAlls().mayHaveForgotten("ann", ChangeDate.at(50_000), 110_000))
+                .isFalse();
     }
 
     @Test

@@ -170,6 +170,24 @@ class CancelAllTest {
     }
 
     @Test
+    void aRepeatSparesTheNextOrderAfterThousandsOfOtherCancels() {
+        long decided = nowMicros();
+        cancelAllDecidedAt(decided);
+        routers.rest("after");
+        OrderSelection none = new OrderSelection("ann", "", null, "unused", "");
+        List<CompletableFuture<?>> others = new ArrayList<>();
+        for (int n = 0; n < 2_000; n++) {
+            others.add(routers.send(front -> front.cancelAll(none, front.now())));
+        }
+        others.forEach(routers::result);
+
+        cancelAllDecidedAt(decided);
+        routers.runFor(1_000);
+
+        assertThat(open()).containsExactly("after");
+    }
+
+    @Test
     void aCancelThatWasHeldUpGoesByWhenEachOrderWasDecided() {
         long early = nowMicros();
         routers.runFor(1_000);

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.call.Timing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -44,6 +45,40 @@ class LeaseTest {
         assertThat(routers.order("quote"))
                 .extracting(Order::status, Order::stop)
                 .containsExactly(Status.CANCELLED, Stop.LEASE);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRenewalThatWasHeldUpGivesADeadBotNoMoreTime(boolean arrivalIsKnown) {
+        quote();
+        renew();
+        long sent = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        routers.runFor(TTL_MILLIS - 100);
+
+        CompletableFuture<?> unused = routers.send(front ->
+                front.renewLease(LEASE, Timing.arrived(sent, arrivalIsKnown ? sent : front.clockMicros(), 1, 1)));
+        routers.runFor(500);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void aRenewalThatWasHeldUpNeitherShortensALeaseNorBeginsOneThatHasLapsed() {
+        quote();
+        long sent = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        Timing old = Timing.arrived(sent, sent, 1, 1);
+        routers.runFor(600);
+        renew();
+
+        routers.ask(front -> front.renewLease(LEASE, old));
+        routers.runFor(TTL_MILLIS - 100);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.runFor(500);
+        assertThat(routers.refused(routers.send(front -> front.renewLease(LEASE, old)))
+                        .code())
+                .isEqualTo(RefusalCode.HELD_UP);
+        assertThat(refusalOfSubmit("held up too")).isEqualTo(RefusalCode.NO_LEASE);
     }
 
     @Test

@@ -51,6 +51,11 @@ public record Timing(
                 epoch);
     }
 
+    /** The caller still wanted the change at this time or later. It is past the date's start if sending the request took long. */
+    public long wantedAtMicros() {
+        return Math.max(date.earliestMicros(), Math.min(date.latestMicros(), lapsesMicros - AGE_MAX_MICROS));
+    }
+
     public boolean statesDecision() {
         return date.source() < 0;
     }

@@ -162,7 +162,9 @@ public final class CancelAllHandler {
         long ageMicros = nowMicros - date.latestMicros();
         // An error of the clocks must leave no earlier order alive. But a very old cancel may be the repeat of one that
         // has been forgotten, and must then spare even the orders that followed at once.
-        long doubtMicros = ageMicros < CancelAllBars.KEPT_MICROS / 2 ? LastWord.TOLERANCE_MICROS : 0;
+        CancelAllBars bars = term.leader.ahead().cancels().cancelAlls();
+        long doubtMicros =
+                bars.mayHaveForgotten(call.orders().trader(), date, nowMicros) ? 0 : LastWord.TOLERANCE_MICROS;
         term.hurry();
         term.leader.propose(new CancelCommand.CancelAll(
                 new MassCancel(call.orders(), date.latestMicros() + doubtMicros, nowMicros, call.behind()),

@@ -30,6 +30,9 @@ public final class LeaseKeeper {
     /** How many leases a trader may begin, or give a new length, in a second. Only those are logged. */
     static final int LOGGED_PER_SEC = 200;
 
+    /** A renewal's date may be uncertain by this much, which leaves time to act on a lapse within a second. */
+    private static final long DOUBT_MAX_NS = 500 * Time.MILLIS;
+
     private final RouterContext context;
     private final LeaderTerm term;
     private final Ledger committed;
@@ -59,7 +62,9 @@ public final class LeaseKeeper {
     public void start(CallHandlers handlers) {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
         for (Lease lease : leases().all()) {
-            renewals.put(lease.id(), new Renewal(dueNs(lease) + TAKEOVER_NS, ChangeDate.NONE));
+            renewals.put(
+                    lease.id(),
+                    new Renewal(served.nowNs() + lease.ttlMillis() * Time.MILLIS + TAKEOVER_NS, ChangeDate.NONE));
         }
         look();
     }
@@ -67,6 +72,7 @@ public final class LeaseKeeper {
     private void renew(Caller caller, Lease lease) {
         LastWord lastWord = context.lastWord(caller);
         lastWord.checkAge();
+        long dueNs = dueNs(lease, lastWord);
         Renewal last = renewals.get(lease.id());
         if (last != null && last.dueNs <= served.nowNs()) {
             lapse(lease.id());
@@ -77,7 +83,11 @@ public final class LeaseKeeper {
             requireRate(lease.id().trader());
             term.leader.propose(new CancelCommand.PutLease(lease));
         }
-        renewals.put(lease.id(), new Renewal(dueNs(lease), lastWord.date()));
+        if (!unchanged || last == null || dueNs >= last.dueNs) {
+            renewals.put(lease.id(), new Renewal(dueNs, lastWord.date()));
+        } else if (lastWord.date().latestMicros() > last.date.latestMicros()) {
+            renewals.put(lease.id(), new Renewal(last.dueNs, lastWord.date()));
+        }
 
         Notice saved = new Notice.Saved(caller.id());
         if (unchanged && lease.equals(committed.cancels().leases().get(lease.id()))) {
@@ -123,8 +133,17 @@ public final class LeaseKeeper {
         term.leader.propose(new CancelCommand.LapseLease(id));
     }
 
-    private long dueNs(Lease lease) {
-        return served.nowNs() + lease.ttlMillis() * Time.MILLIS;
+    /** A renewal counts from when it was sent, since its bot may have died while it was held up. */
+    private long dueNs(Lease lease, LastWord lastWord) {
+        long nowMicros = lastWord.nowMicros() - LastWord.TOLERANCE_MICROS;
+        long earliestNs = served.before((nowMicros - lastWord.timing().wantedAtMicros()) * 1_000);
+        long latestNs = served.before((nowMicros - lastWord.date().latestMicros()) * 1_000);
+        long dueNs = latestNs + lease.ttlMillis() * Time.MILLIS;
+        if (dueNs <= served.nowNs() || latestNs - earliestNs > DOUBT_MAX_NS) {
+            throw new Refusal(
+                    RefusalCode.HELD_UP, "the renewal was held up, and may be too old to count; send another");
+        }
+        return dueNs;
     }
 
     private Leases leases() {

@@ -1,6 +1,10 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -13,13 +17,20 @@ final class ServedTime {
     /** The most that one outage can take from a lease. */
     static final long GAP_MAX_NS = 2 * PROOF_EVERY_NS;
 
+    private static final int RESUMES_MAX = 1_000;
+
     private final LongSupplier clockNs;
+
+    /** The served time at the start and at the end of each recent outage, by the real time. */
+    private final NavigableMap<Long, Long> resumes = new TreeMap<>();
+
     private long servedNs;
     private long provedAtNs;
 
     ServedTime(LongSupplier clockNs) {
         this.clockNs = clockNs;
         provedAtNs = clockNs.getAsLong();
+        resumes.put(provedAtNs, 0L);
     }
 
     long nowNs() {
@@ -28,7 +39,22 @@ final class ServedTime {
 
     /** A majority has just confirmed the leader, and it is taking calls. */
     void proved() {
+        long lastNs = provedAtNs;
         servedNs = nowNs();
         provedAtNs = clockNs.getAsLong();
+        if (provedAtNs - lastNs > GAP_MAX_NS) {
+            resumes.put(provedAtNs, servedNs);
+            if (resumes.size() > RESUMES_MAX) {
+                resumes.pollFirstEntry();
+            }
+        }
+    }
+
+    /** What this clock showed so much real time ago. */
+    long before(long agoNs) {
+        long thenNs = Math.max(clockNs.getAsLong() - agoNs, resumes.firstKey());
+        Map.Entry<Long, Long> since = Objects.requireNonNull(resumes.floorEntry(thenNs));
+        Map.Entry<Long, Long> next = resumes.higherEntry(thenNs);
+        return Math.min(since.getValue() + thenNs - since.getKey(), next == null ? nowNs() : next.getValue());
     }
 }

@@ -1,0 +1,22 @@
+package io.crossvenue.core.ledger;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class VersionGapTest {
+    @Test
+    void aCursorFromBeforeAnEarlierReleaseRanAgainIsNotVouchedFor() {
+        Ledger ledger = LedgerTest.withOneOrder();
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_4), 0);
+        ledger.apply(new ShardCommand.SkipTo(100), 0);
+        // The backup is made here. An upgraded cluster gives out the cursor 250, and then 0.4.0 is restored.
+        ledger.apply(new ShardCommand.SkipTo(300), 0);
+        ledger.apply(new ShardCommand.AdoptRules(LedgerRules.FROM_0_5), 0);
+        ledger.apply(new ShardCommand.SkipTo(400), 0);
+
+        assertThat(ledger.skipped(250)).isTrue();
+        assertThat(ledger.skipped(400)).isFalse();
+        assertThat(ledger.skipped(0)).isFalse();
+    }
+}
