@@ -37,6 +37,11 @@ public interface Loop extends Executor {
      */
     default void napBetweenTurns(long ns) {}
 
+    /** A number that grows while this thread computes, and stands still while it is blocked. Any thread may ask. */
+    default long workDone() {
+        return 0;
+    }
+
     /** A task that has not run yet. */
     interface Timer {
         void cancel();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,6 +77,43 @@ class FailureDetectionTest {
         cluster.stallShard(cluster.leader(), Duration.ofSeconds(10));
 
         assertThat(isElectedWithin(cluster, 300)).isTrue();
+    }
+
+    @Test
+    void oneLongTurnOfTheLeaderOrOfBothFollowersCausesNoElection() {
+        Cluster cluster = Cluster.running(3).settled();
+        for (List<Integer> busy :
+                List.of(List.of(cluster.leader()), List.of(cluster.follower(1), cluster.follower(2)))) {
+            busy.forEach(
+                    router -> cluster.ledger(router).onLoop(() -> cluster.world.compute(Duration.ofMillis(1_500))));
+            cluster.settled().commit(5);
+        }
+
+        assertThat(terms(cluster)).hasSize(1);
+    }
+
+    @Test
+    void aLeaderWhoseShardSpinsIsReplaced() {
+        Cluster cluster = Cluster.running(3).settled();
+        cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMinutes(1)));
+
+        assertThat(isElectedWithin(cluster, 2_300)).isTrue();
+    }
+
+    @Test
+    void aFullMachineStartsNoElectionAndFailsOverQuicklyOnceItIsCalm() {
+        Cluster cluster = Cluster.running(3).warm();
+        Delay full = Delay.micros(5_000, 80_000);
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).starve(full));
+        for (int collection = 0; collection < 10; collection++) {
+            cluster.commit(2).world.runFor(Duration.ofSeconds(1));
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(500));
+        }
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).starve(null));
+        assertThat(terms(cluster.settled())).hasSize(1);
+
+        cluster.host(cluster.leader()).pause();
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
     }
 
     @Test

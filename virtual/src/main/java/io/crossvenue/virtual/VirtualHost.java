@@ -82,6 +82,10 @@ public final class VirtualHost implements Host {
         return skewMicros;
     }
 
+    public boolean starved() {
+        return starvation != null;
+    }
+
     public boolean paused() {
         return pauses > 0;
     }

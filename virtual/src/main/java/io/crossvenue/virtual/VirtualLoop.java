@@ -28,6 +28,8 @@ final class VirtualLoop implements Loop {
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
     private final TimeBudget budget = new TimeBudget(this);
     private long napNs;
+    private long tasksRun;
+    private long computesUntilNs;
     private boolean wakeDue;
     private boolean timersLast;
 
@@ -79,6 +81,11 @@ final class VirtualLoop implements Loop {
         napNs = ns;
     }
 
+    @Override
+    public long workDone() {
+        return tasksRun + Math.min(world.horizonNs(), computesUntilNs);
+    }
+
     void arrive(Runnable task) {
         if (process.alive()) {
             ready.add(task);
@@ -114,6 +121,11 @@ final class VirtualLoop implements Loop {
         busyUntilNs = world.nowNs() + forNs;
     }
 
+    void compute(long forNs) {
+        block(forNs);
+        computesUntilNs = busyUntilNs;
+    }
+
     private void drain() {
         world.running = this;
         try {
@@ -123,6 +135,7 @@ final class VirtualLoop implements Loop {
                 }
                 process.step(Step.TASK, process.machine());
                 ready.remove().run();
+                tasksRun++;
                 if (ready.isEmpty()) {
                     busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs + process.waitForProcessorNs());
                 }

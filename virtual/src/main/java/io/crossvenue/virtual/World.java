@@ -74,9 +74,14 @@ public final class World {
         return at(nowNs() + Math.max(0, delayNs), null, task);
     }
 
-    /** Keeps the thread whose task is running busy for this long. Its process's other threads run on. */
+    /** Blocks the thread whose task is running for this long. Its process's other threads run on. */
     public void block(Duration time) {
         Objects.requireNonNull(running, "no task is running").block(time.toNanos());
+    }
+
+    /** As {@link #block}, but the thread is seen to be {@linkplain Loop#workDone at work}. */
+    public void compute(Duration time) {
+        Objects.requireNonNull(running, "no task is running").compute(time.toNanos());
     }
 
     public void runFor(Duration time) {

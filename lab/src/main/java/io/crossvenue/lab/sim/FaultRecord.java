@@ -215,9 +215,10 @@ final class FaultRecord {
                 .anyMatch(router -> isPaused(router) || !router.machine().linkedTo(venue));
     }
 
+    /** A router that is short of CPU is paused many times over. */
     private static boolean isPaused(SimRouter router) {
         Incarnation running = router.running();
-        return running != null && running.host.paused();
+        return running != null && (running.host.paused() || running.host.starved());
     }
 
     private static boolean isSound(SimRouter router) {

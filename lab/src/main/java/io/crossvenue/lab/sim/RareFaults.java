@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Step;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
@@ -17,6 +18,7 @@ import java.util.random.RandomGenerator;
  *   <li>In 15% of seeds: A machine is replaced at a new address. In half of these the old one comes back for a while,
  *       in a third of those with an empty disk.
  *   <li>In 10% of seeds: A leader is cut off from every venue.
+ *   <li>In 5% of seeds: A leader is short of CPU, so that its threads wait up to 150 ms after each turn.
  *   <li>In 5% of seeds: A router of another cluster dials this one's.
  *   <li>In 5% of seeds: A leader stalls in a burst of 150 orders, so that it sheds some.
  *   <li>In 5% of seeds: After trading, the retention drops to about a second or two. Orders age out, and then one disk
@@ -31,6 +33,7 @@ final class RareFaults {
         ROUTER_OF_ANOTHER_CLUSTER,
         CUT_FROM_EVERY_VENUE,
         STALL_IN_A_BURST,
+        SHORT_OF_CPU,
         RETENTION_LOWERED,
         CLUSTER_RESTORED,
         OLD_DISK_AFTER_A_RESTORE
@@ -65,6 +68,7 @@ final class RareFaults {
         perhaps(0.15, this::replaceMachine);
         perhaps(0.05, this::startStranger);
         perhaps(0.1, this::cutFromEveryVenue);
+        perhaps(0.05, this::starve);
         if (setup.burst()) {
             world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
         }
@@ -167,6 +171,17 @@ final class RareFaults {
                     () -> running.host.pauseFor(Duration.ofMillis(1_100)));
             resume.run();
         });
+    }
+
+    private void starve() {
+        SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
+        Incarnation running = leader.running();
+        if (running != null) {
+            long forNs = withinNs(3_000);
+            tell(Upheaval.SHORT_OF_CPU, leader.machine() + " for " + forNs / MILLIS + " ms");
+            running.host.starve(Delay.micros(0, random.nextInt(10_000, 150_000)));
+            world.schedule(forNs, () -> running.host.starve(null));
+        }
     }
 
     private SimRouter anyRouter() {

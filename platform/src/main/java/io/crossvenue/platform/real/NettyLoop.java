@@ -10,6 +10,7 @@ import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.lang.management.ManagementFactory;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -17,15 +18,19 @@ import java.util.function.BooleanSupplier;
 
 /** A Netty event loop whose failures halt the process, where Netty would log them and go on. */
 final class NettyLoop implements Loop {
+
     private final RealHost host;
     private final EventLoop eventLoop;
     private final Naps naps;
     private final TimeBudget budget = new TimeBudget(this);
+    /** 0 until the thread has started. */
+    private volatile long threadId;
 
     NettyLoop(RealHost host, EventLoop eventLoop) {
         this.host = host;
         this.eventLoop = eventLoop;
         naps = new Naps((SingleThreadEventLoop) eventLoop);
+        execute(() -> threadId = Thread.currentThread().getId());
     }
 
     EventLoop eventLoop() {
@@ -70,6 +75,11 @@ final class NettyLoop implements Loop {
     @Override
     public void napBetweenTurns(long ns) {
         naps.spaceTurnsBy(ns);
+    }
+
+    @Override
+    public long workDone() {
+        return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 
     Bootstrap newClient() {

@@ -103,7 +103,7 @@ public final class Replication implements AutoCloseable {
                             () -> LOG.warn(
                                     "{} has no identity. Asking the other routers for the cluster's identity",
                                     dataDir));
-            new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), this::processSilent)
+            new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), port.strain(), this::processSilent)
                     .start(port, membership);
             port.open();
         } catch (RuntimeException e) {

@@ -25,7 +25,11 @@ public final class Heartbeats {
     private final long timeoutNs;
     private final long startNs;
     private final Map<Integer, End> ends = new TreeMap<>();
+    private final Strain strain;
     private final Listener listener;
+
+    /** @param ageNs of the sender's process */
+    private record Beat(long ageNs, long strainNs) {}
 
     /** Called on the heartbeats' thread. */
     public interface Listener {
@@ -36,7 +40,8 @@ public final class Heartbeats {
         void silent(int router, long beatNs);
     }
 
-    public Heartbeats(Loop loop, Duration electionTimeout, Listener listener) {
+    public Heartbeats(Loop loop, Duration electionTimeout, Strain strain, Listener listener) {
+        this.strain = strain;
         this.listener = listener;
         this.loop = loop;
         this.timeoutNs = electionTimeout.toNanos();
@@ -70,6 +75,7 @@ public final class Heartbeats {
 
     private void beat() {
         loop.schedule(beatNs(), this::beat);
+        strain.look(loop.nowNs());
         for (End end : ends.values()) {
             end.beat();
         }
@@ -94,7 +100,11 @@ public final class Heartbeats {
 
         @Override
         public void received(byte[] frame) {
-            silence.heard(loop.nowNs(), BinaryFields.parse(ByteBuffer.wrap(frame), BinaryFields::naturalLong));
+            Beat beat = BinaryFields.parse(
+                    ByteBuffer.wrap(frame),
+                    from -> new Beat(BinaryFields.naturalLong(from), BinaryFields.naturalLong(from)));
+            silence.heard(loop.nowNs(), beat.ageNs);
+            strain.heard(router, beat.strainNs);
         }
 
         @Override
@@ -104,7 +114,8 @@ public final class Heartbeats {
 
         void beat() {
             if (link != null) {
-                link.send(BinaryFields.write(Long.BYTES, to -> to.putLong(loop.nowNs() - startNs)));
+                link.send(BinaryFields.write(
+                        2 * Long.BYTES, to -> to.putLong(loop.nowNs() - startNs).putLong(strain.ownNs())));
                 link.flush();
             }
             long leftNs = judge();
@@ -114,7 +125,7 @@ public final class Heartbeats {
         }
 
         private long judge() {
-            long leftNs = silence.leftNs(loop.nowNs());
+            long leftNs = silence.leftNs(loop.nowNs(), strain.ofNs(router));
             if (leftNs <= 0 && leftNs > -timeoutNs) {
                 listener.silent(router, beatNs());
             }

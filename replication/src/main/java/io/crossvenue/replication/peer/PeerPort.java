@@ -32,6 +32,7 @@ public final class PeerPort implements Peers {
     private final Membership membership;
     private final Loop portLoop;
     private final Directory directory;
+    private final Strain strain = new Strain();
     private final CurrentPlacement placement;
     private final Set<Link> presences = new LinkedHashSet<>();
     private final Map<String, PeerService> services = new ConcurrentHashMap<>();
@@ -51,6 +52,10 @@ public final class PeerPort implements Peers {
         this.isAskingEarlierRouters = membership.self() >= membership.founders();
         this.placement = new CurrentPlacement(membership.firstPlacement());
         this.directory = new Directory(host, portLoop, membership, placement, onNews);
+    }
+
+    public Strain strain() {
+        return strain;
     }
 
     /** Binds the port. Call it from outside any loop. */

@@ -56,10 +56,10 @@ final class Silence {
      * What is left of the allowance, which is negative once that is spent. Call it at least once a beat: a longer wait
      * between two calls was this process's own pause, and is not held against the other.
      */
-    long leftNs(long nowNs) {
+    long leftNs(long nowNs, long strainNs) {
         count(nowNs);
         long lateNs = (long) Math.max(RECENT_MARGIN * recentLateNs, lastingLateNs);
-        return BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs;
+        return BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, Math.max(lateNs, strainNs)) - silentNs;
     }
 
     private void count(long nowNs) {
@@ -67,7 +67,7 @@ final class Silence {
         countedToNs = nowNs;
     }
 
-    private static double remainingAfter(long elapsedNs, long halfLifeNs) {
+    static double remainingAfter(long elapsedNs, long halfLifeNs) {
         return StrictMath.pow(0.5, (double) elapsedNs / (double) halfLifeNs);
     }
 }

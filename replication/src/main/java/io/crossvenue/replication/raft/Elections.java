@@ -121,7 +121,7 @@ final class Elections {
 
     void beat() {
         lastAppend.tick();
-        if (knownLeader >= 0 && !node.leads() && ++silentBeats > silentBeatsMax()) {
+        if (knownLeader >= 0 && !node.leads() && ++silentBeats > silentBeatsMax() + links.strainedBeats(knownLeader)) {
             loseLeader(ReplicationEvent.LEADER_SILENT, "has gone silent");
         }
     }

@@ -160,7 +160,8 @@ final class Leadership {
     void beat(int silentBeatsMax) {
         feeders.values().forEach(FollowerReplicator::beat);
         tellSuccessors();
-        if (!makesMajority(replicator -> replicator.silentBeats() <= silentBeatsMax)) {
+        if (!makesMajority(replicator ->
+                replicator.silentBeats() <= silentBeatsMax + links.strainedBeats(replicator.follower()))) {
             stepDown(ReplicationEvent.MAJORITY_LOST, "a majority has stopped answering");
         } else if (successor != null && ++handoverBeats > ReplicaGroup.BEATS_IN_TIMEOUT) {
             stepDown(ReplicationEvent.LOG_BACKED_UP, "a handover took too long");

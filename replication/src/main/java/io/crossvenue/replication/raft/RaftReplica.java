@@ -81,6 +81,7 @@ public final class RaftReplica {
     /** Leaves Raft for good. Never call it from inside a call to the state machine. */
     public void stop() {
         stopped = true;
+        port.strain().forget(group.shard());
         links.close();
         elections.stop();
         snapshots.stop();
@@ -221,12 +222,14 @@ public final class RaftReplica {
         if (stopped) {
             return;
         }
+        port.strain().beat(group.shard(), group.loop(), group.beatNs());
         log.tick(group.beatNs());
         elections.beat();
         // A leader outlasts its followers' patience a little, so that it never leaves while they would still follow.
         ifLeading(leading -> leading.beat(elections.silentBeatsMax() + 1));
+        boolean hasRoom = port.strain().ownNs() < group.timeoutNs();
         if (preferredLeader.beat(
-                node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
+                hasRoom && node.leader() >= 0 && !node.leads() && waitingFor().isEmpty() && !isFitter(node.leader()))) {
             links.send(node.leader(), new ReplicaMessage.Reclaim());
         } else if (preferredLeader.asksSoon()) {
             machine.mayLeadSoon();

@@ -93,6 +93,11 @@ final class ReplicaLinks {
         return openedAtNs != null && isLinked(router) ? group.loop().nowNs() - openedAtNs : 0;
     }
 
+    /** How many more beats of silence to bear from a router, because it is overloaded. */
+    long strainedBeats(int router) {
+        return port.strain().ofNs(router) / group.beatNs();
+    }
+
     boolean reachesMajority() {
         return links.size() + 1 >= group.majority();
     }
