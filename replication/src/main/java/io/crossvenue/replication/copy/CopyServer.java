@@ -1,5 +1,6 @@
 package io.crossvenue.replication.copy;
 
+import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.log.DiskWorker;
@@ -28,7 +29,9 @@ public final class CopyServer implements Link.Handler {
         this.diskWorker = diskWorker;
     }
 
-    public static void serve(ReplicaGroup group, Peers peers, LogFolder folder, DiskWorker diskWorker) {
+    /** It takes the place of any that serves the folder of an earlier stay of the shard. */
+public static void serve(ReplicaGroup group, PeerPort peers, LogFolder folder, DiskWorker diskWorker) {
+peers.withdraw(group.service(SERVICE));
         peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, diskWorker));
     }
 

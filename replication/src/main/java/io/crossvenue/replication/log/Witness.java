@@ -50,6 +50,11 @@ public final class Witness implements AutoCloseable {
                 .forEach(name -> memory.delete(folder.resolve(name)));
     }
 
+    /** The replica's note of this kind. {@link #delete} leaves it alone. */
+    public WitnessNote note(String kind) {
+        return new WitnessNote(memory, path.resolveSibling(path.getFileName() + "-" + kind));
+    }
+
     public void delete() {
         memory.delete(path);
     }

@@ -1,5 +1,8 @@
 package io.crossvenue.replication.node;
 
+import io.crossvenue.replication.copy.CopyServer;
+import io.crossvenue.replication.recovery.Heir;
+import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -52,7 +55,8 @@ public final class Replication implements AutoCloseable {
     private final Path witnessDir;
     private final Options options;
     private final DataFolder folder;
-    private final DiskWorker diskWorker;
+    private final Loop portLoop;
+private final DiskWorker diskWorker;
     private final PeerPort port;
     private final PlacementKeeper keeper;
     private final Vouches vouches;
@@ -86,7 +90,7 @@ public final class Replication implements AutoCloseable {
         this.witnessDir = witnessDir;
         this.options = options;
         folder = new DataFolder(host.disk(), dataDir, membership);
-        Loop portLoop = host.newLoop("peers");
+        portLoop = host.newLoop("peers");
         diskWorker = new DiskWorker(host, portLoop, "identity");
         port = new PeerPort(host, portLoop, network, membership, this::store);
         keeper = new PlacementKeeper(
@@ -221,12 +225,11 @@ public final class Replication implements AutoCloseable {
 
     private ShardReplica start(String identity, int shard, Loop loop, StateMachine machine) {
         ShardReplica replica = new ShardReplica(
-                new ReplicaGroup(
-                        host, loop, membership, shard, port.placement().get().shard(shard), options),
+                group(shard, loop),
                 port,
                 keeper.rivals(),
-                new LogFolder(host.disk(), dataDir, shard, new LogFormat(identity, shard, membership.replicas())),
-                new Witness(host.memory(), witnessDir, identity, membership.self(), shard),
+                new LogFolder(host.disk(), dataDir, shard, format(identity, shard)),
+witness(identity, shard),
                 machine,
                 () -> cold);
         replicas.add(replica);
@@ -234,7 +237,19 @@ public final class Replication implements AutoCloseable {
         return replica;
     }
 
-    /** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
+    private ReplicaGroup group(int shard, Loop loop) {
+return new ReplicaGroup(host, loop, membership, shard, port.placement().get().shard(shard), options);
+}
+
+private LogFormat format(String identity, int shard) {
+return new LogFormat(identity, shard, membership.replicas());
+}
+
+private Witness witness(String identity, int shard) {
+return new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
+}
+
+/** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
     @Override
     public void close() {
         replicas.forEach(ShardReplica::close);
@@ -256,7 +271,8 @@ public final class Replication implements AutoCloseable {
     }
 
     private void write(Placement placement, Runnable then) {
-        latestPlacement = placement;
+        noteHeirs(placement);
+latestPlacement = placement;
         diskWorker.run(() -> folder.write(Objects.requireNonNull(latestPlacement)), then);
     }
 
@@ -265,11 +281,35 @@ public final class Replication implements AutoCloseable {
         Placement placement = port.placement().get();
         for (int shard = 0; shard < membership.shards(); shard++) {
             if (!placement.replicasOf(shard).contains(membership.self())) {
-                new Witness(host.memory(), witnessDir, identity, membership.self(), shard).delete();
-                folder.setAside(shard, placement.version());
-            }
-        }
-    }
+                clearMovedReplica(identity, shard); } } }
+
+/** While the newcomer has yet to join, it can still inherit from the folder that is set aside. */
+private void clearMovedReplica(String identity, int shard) {
+ReplicaGroup group = group(shard, portLoop);
+Witness witness = witness(identity, shard);
+Bequests bequests = new Bequests(group, port, witness);
+if (bequests.isDue()) {
+bequests.leave(new LogFolder(host.disk(), dataDir, shard, format(identity, shard)).load(true, () -> {}));
+}
+witness.close();
+witness.delete();
+long epoch = group.placement().epoch();
+folder.setAside(shard, epoch);
+if (!group.placement().joining().isEmpty() && bequests.offerAsLeaver()) {
+LogFolder aside = new LogFolder(host.disk(), folder.setAsideAt(shard, epoch), format(identity, shard));
+CopyServer.serve(group, port, aside, new DiskWorker(host, portLoop, "moved-" + shard));
+} else { bequests.discard(); }
+}
+
+/** It comes before the placement is stored, so that no restart finds this router a newcomer without its title. */
+private void noteHeirs(Placement newer) {
+for (int shard = 0; shard < membership.shards(); shard++) {
+List<Integer> former = port.placement().get().replicasOf(shard);
+if (newer.replicasOf(shard).contains(membership.self()) && !former.contains(membership.self()) && !folder.holdsReplica(shard)) {
+Heir.named(host.newRandom(), newer.shard(shard).epoch(), former).noteBeside(witness(Objects.requireNonNull(cluster), shard));
+}
+}
+}
 
     private void store(Identity identity) {
         write(identity, () -> {

@@ -1,5 +1,7 @@
 package io.crossvenue.replication.node;
 
+import io.crossvenue.replication.recovery.Heir;
+import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
@@ -21,7 +23,6 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.placement.Rivals;
 import io.crossvenue.replication.raft.PreferredLeader;
 import io.crossvenue.replication.raft.RaftReplica;
-import io.crossvenue.replication.recovery.Bequest;
 import io.crossvenue.replication.recovery.DurableState;
 import io.crossvenue.replication.recovery.Inheritance;
 import io.crossvenue.replication.recovery.Recovery;
@@ -54,7 +55,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final BooleanSupplier cold;
     private final DiskWorker diskWorker;
     private final CopyClient copies;
-    private final List<RecoveryResponder> bequests = new ArrayList<>();
+    private final Bequests bequests;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
     private long declaredLoss;
@@ -84,6 +85,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
+this.bequests = new Bequests(group, port, witness);
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
         this.copies = new CopyClient(group, port, folder.format(), diskWorker);
     }
@@ -100,30 +102,19 @@ final class ShardReplica implements Replica, AutoCloseable {
             group.place(newer);
             return;
         }
-        bequests.forEach(RecoveryResponder::close);
-        bequests.clear();
-        int rank = group.rank();
-        int replicas = group.routers().size();
-        if (raft != null && newer.routers().indexOf(group.self()) == rank) {
+        bequests.withdraw();
+        
+        if (raft != null && newer.routers().indexOf(group.self()) == group.rank()) {
             stopServingPeers();
             group.place(newer);
             raft.regroup();
             servePeers();
-            for (int added = replicas; added < newer.routers().size(); added++) {
-                bequests.add(Bequest.offer(group, port, replicas, added, this::tellState));
-            }
+            bequests.offerAsVoter(this::tellState);
             return;
         }
         if (raft != null) {
-            leaveRaft(() -> {}, last -> {
-                if (group.placement().epoch() == newer.epoch() && group.rank() < 0) {
-                    bequests.add(Bequest.offer(group, port, replicas, rank, reply -> reply.accept(last)));
-                }
-            });
-        } else if (log == null) {
-            loadAfresh();
-        }
-        group.place(newer);
+leaveRaft(() -> {}); } else if (log == null) { loadAfresh(); }
+group.place(newer);
     }
 
     /** Stops the replica for as long as there are {@link Rivals}. Any thread may call it. */
@@ -191,6 +182,7 @@ final class ShardReplica implements Replica, AutoCloseable {
             group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
             waitingFor = "nothing; it has moved to another router";
             machine.restore(new byte[0]);
+bequeathFolder();
             return;
         }
         Optional<String> obstacle = port.isAskingEarlierRouters()
@@ -209,7 +201,17 @@ final class ShardReplica implements Replica, AutoCloseable {
                 this::judge);
     }
 
-    /** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
+    /** A replica that was still starting when it moved away has only its folder to give. */
+private void bequeathFolder() {
+if (bequests.isDue()) {
+onDisk(() -> folder.load(true, () -> {}), stored -> {
+bequests.leave(stored);
+bequests.offerAsLeaver();
+});
+}
+}
+
+/** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
     private <T> void onDisk(Supplier<T> work, Consumer<T> then) {
         int began = attempt.get();
         diskWorker.get(
@@ -326,18 +328,18 @@ final class ShardReplica implements Replica, AutoCloseable {
             });
             return;
         }
-        List<Integer> former = port.placement().formerReplicasOf(group.shard());
-        if (isNewcomer(found) && !former.isEmpty()) {
+        Heir heir = Heir.notedBy(witness);
+if (heir != null && isNewcomer(heir, found)) {
             waitingFor = "the log of the shard's former replicas";
-            inheritance = new Inheritance(group, port, copies, former, copy -> inherited(copy, stored));
+            inheritance = new Inheritance(group, port, copies, heir, copy -> inherited(copy, stored));
             inheritance.start(() -> recover(found));
         } else {
             recover(found);
         }
     }
 
-    private boolean isNewcomer(Found found) {
-        return found.stored.condition() == StoredLog.Condition.EMPTY
+    private boolean isNewcomer(Heir heir, Found found) {
+return heir.epoch() == group.placement().epoch()
                 && found.testimony == null
                 && group.placement().joining().contains(group.self());
     }
@@ -408,7 +410,12 @@ final class ShardReplica implements Replica, AutoCloseable {
     /** The log's first write is what makes the witness. */
     private void join(LogBatch installed, long serial) {
         declaredLoss = recovery == null ? 0 : recovery.declaredLoss();
-        recovery = null;
+        if (recovery != null) {
+Heir.renounce(witness);
+bequests.beginLife();
+}
+bequests.offerAsVoter(this::tellState);
+recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
@@ -423,24 +430,28 @@ final class ShardReplica implements Replica, AutoCloseable {
     /** Leaves Raft, and does what a new process would do with no witness to vouch for it. */
     private void startAgain(String why, Runnable onDisk) {
         LOG.error("Shard {}: leaving its group to recover, because {}", group.shard(), why);
-        leaveRaft(onDisk, last -> {});
+        bequests.withdraw();
+leaveRaft(onDisk);
     }
 
-    /** @param whenLeft told, in a later turn, the replica's last state, once that is synced and can no longer change */
-    private void leaveRaft(Runnable onDisk, Consumer<DurableState> whenLeft) {
+    private void leaveRaft(Runnable onDisk) {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
         waitingFor = "its log to be read";
         leaving.stop();
         stopServingPeers();
-        written.whenDurable(() -> {
-            written.close();
-            log = null;
-            witness.retire();
-            group.loop().execute(() -> whenLeft.accept(DurableState.of(written)));
-            diskWorker.run(onDisk, ifCurrent(this::load));
-        });
+        // In a later turn, when the group has its new placement.
+written.whenDurable(() -> group.loop().execute(() -> {
+written.close();
+log = null;
+witness.retire();
+if (group.rank() < 0) {
+bequests.leave(DurableState.of(written));
+bequests.offerAsLeaver();
+}
+diskWorker.run(onDisk, ifCurrent(this::load));
+}));
     }
 
     private void servePeers() {

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 /** The newest placement that this router has on its disk. Any thread may use it. */
 public final class CurrentPlacement {
     private final List<Runnable> followers = new CopyOnWriteArrayList<>();
-    private final Map<Integer, List<Integer>> former = new ConcurrentHashMap<>();
+    
     private volatile Placement placement;
 
     public CurrentPlacement(Placement first) {
@@ -22,17 +22,7 @@ public final class CurrentPlacement {
         return placement;
     }
 
-    /** The shard's routers before they last changed, as far as this process has seen. Empty if they have not. */
-    public List<Integer> formerReplicasOf(int shard) {
-        return former.getOrDefault(shard, List.of());
-    }
-
     public void set(Placement stored) {
-        for (int shard = 0; shard < placement.shards().size(); shard++) {
-            if (!placement.replicasOf(shard).equals(stored.replicasOf(shard))) {
-                former.put(shard, placement.replicasOf(shard));
-            }
-        }
         placement = stored;
         followers.forEach(Runnable::run);
     }

@@ -42,10 +42,11 @@ public record DurableState(
 
     /** That of a replica that takes part in Raft. */
     public static DurableState of(DurableLog log) {
-        return new DurableState(
-                log.generation(),
-                log.hardState(),
-                log.last(),
+        return voting(log.generation(), log.hardState(), log.last());
+}
+
+static DurableState voting(long generation, HardState hardState, Position last) {
+return new DurableState(generation, hardState, last,
                 StoredLog.Condition.INTACT,
                 Position.START,
                 0,

@@ -17,14 +17,13 @@ import java.util.function.Consumer;
 /**
  * Lets a newcomer vote without a {@link Recovery}, which would need every other replica of three. After a move it goes on
  * with the life of the replica that left. In a rank that was added, it begins the first life, with the newest log among a
- * majority of the former replicas. Each {@link Bequest} goes to one heir, so no life is ever lived twice.
+ * majority of the former replicas. Each of the {@link Bequests} goes to one heir, so no life is ever lived twice.
  */
 public final class Inheritance {
     /** Lower than any generation that a recovery claims. */
     private static final long FIRST_GENERATION = 1;
 
-    /** A process names itself by a random number below this. */
-    private static final long HEIRS = 1L << 60;
+    
 
     private static final long ANSWER_WITHIN_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long COPY_WITHIN_NS = TimeUnit.SECONDS.toNanos(30);
@@ -44,21 +43,22 @@ public final class Inheritance {
     private boolean asking;
     private boolean abandoned;
 
-    /** The former routers are the shard's before this one was among them. */
+    
     public Inheritance(
             ReplicaGroup group,
             PeerPort port,
             CopyClient copies,
-            List<Integer> former,
+            Heir title,
             Consumer<ReplicaCopy> onInherited) {
         this.group = group;
         this.port = port;
         this.copies = copies;
         this.onInherited = onInherited;
-        service = Bequest.service(group, former.size(), group.rank());
+        List<Integer> former = title.former();
+service = Bequests.service(group, former.size(), group.rank());
         rankIsNew = group.rank() >= former.size();
         givers = rankIsNew ? former : List.of(former.get(group.rank()));
-        heir = group.host().newRandom().nextLong(1, HEIRS);
+        heir = title.name();
         rounds = new RecoveryRounds(group, router -> 0, new RecoveryRounds.Listener() {
             @Override
             public void heard(DurableState durableState) {}

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.recovery;
 
+import io.crossvenue.replication.log.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
@@ -32,7 +33,8 @@ import org.junit.jupiter.api.Test;
 /** Three replicas have become five. Router 3 is the heir, and scripts play the former replicas. */
 class InheritanceTest {
     private static final List<Integer> FORMER = List.of(0, 1, 2);
-    private static final LogFormat FORMAT = new LogFormat(Cluster.IDENTITY, 0, 3);
+    private static final List<Integer> GROWN = List.of(0, 1, 2, 3, 4);
+private static final LogFormat FORMAT = new LogFormat(Cluster.IDENTITY, 0, 3);
     private static final HardState KNOWN = new HardState(4, 0, List.of(10L, 11L, 12L));
     private static final Position SHORT = new Position(3, 20);
     private static final Position LONG = new Position(4, 10);
@@ -117,14 +119,19 @@ class InheritanceTest {
         LogFolder folder = new LogFolder(group.host().disk(), Path.of("/data"), 0, FORMAT);
         folder.install(ReplicaCopy.of(new Snapshot(onDisk, new byte[] {1}), FORMAT.emptyLog()), 0);
         CopyServer.serve(group, port, folder, worker(group));
-        Bequest.offer(group, port, FORMER.size(), 3, state);
+        ShardPlacement grown = group.placement();
+Bequests bequests = new Bequests(group, port, new Witness(group.host().memory(), Path.of("/shm"), Cluster.IDENTITY, router, 0));
+group.place(ShardPlacement.atRest(FORMER));
+bequests.beginLife();
+group.place(grown);
+bequests.offerAsVoter(state);
     }
 
     private void inherit() {
         ReplicaGroup group = group(3);
         PeerPort port = port(group);
         CopyClient copies = new CopyClient(group, port, FORMAT, worker(group));
-        group.loop().execute(() -> new Inheritance(group, port, copies, former, inherited::add).start(() -> late++));
+        group.loop().execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), inherited::add).start(() -> late++));
         world.runFor(Duration.ofSeconds(5));
     }
 
@@ -138,7 +145,7 @@ class InheritanceTest {
                 host.newLoop("shard"),
                 new Membership(router, routers, 1, 3),
                 0,
-                ShardPlacement.atRest(List.of(0, 1, 2, 3, 4)),
+                new ShardPlacement(1, GROWN, List.of(3, 4), GROWN, 0),
                 Options.DEFAULT);
     }
 
