@@ -14,7 +14,8 @@ A minority of the missing shard proves nothing, since a revocation needs only it
 | Let each router tell, while shard 0 recovers, the newest desk on any of its disks | It would cover the tests' case, in which every router was up for a moment. It covers no shard that is down for a dead or damaged disk, which is the history above. And recovery would have to read other shards' logs before they are replayed. Not built. |
 | Let a shard withdraw its children whenever it cannot check keys | Each slow start would cost every order its place, and the cancel would still get 503. |
 
-So what trades can be stopped, but only with `rescue.key`. `OneShardAwayTest` shows the pull in that state, and keeps the cancel and the kill as expected failures.
+So what trades can be stopped, but only with `rescue.key`. At first that meant a pull, which displaces the leaders' logons and stops everything. Now that key also turns on any kill switch.
+No desk can revoke it, so its kill waits for no comparison of desks. It gives its holder nothing new, since it could already issue an operator's key. `OneShardAwayTest` shows both ways, and that no other key works.
 
 ## A pull's request for the kill switch is deleted once one shard has it
 
@@ -28,7 +29,7 @@ Spreading it as a stop would lose its guard against undoing an operator's decisi
 ## A returning shard waits while its router's desk has forked and shard 0 is down
 
 `Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.
-The other branch may hold a kill or a revocation that this shard lacks, and only shard 0 can merge the two. So it waits, as after a power cut. No child is sent meanwhile, and a pull cancels those that rest.
+The other branch may hold a kill or a revocation that this shard lacks, and only shard 0 can merge the two. So it waits, as after a power cut. No child is sent meanwhile, and a kill with `rescue.key` cancels those that rest.
 
 `DeskForkTest.soDoesOneWhoseRouterHasAnotherBranchOfTheDesk` shows it, and is expected to fail. The test before it has the same steps with no fork.
 Letting only cancels through was considered. It needs a check of the key against both branches, at the front and at the leader, and a mistake there would serve a revoked key.

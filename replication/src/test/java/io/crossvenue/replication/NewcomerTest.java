@@ -44,35 +44,35 @@ class NewcomerTest {
     }
 
     @ParameterizedTest
-@MethodSource("everyRouterAtEveryMoment")
-void norDoesOneBesideARestart(List<Integer> routers, int restarted, int afterMs) {
-cluster = running(4 * afterMs + restarted);
-int victim = restarted == 0 ? 1 : 0;
-step(routers);
-cluster.world.runFor(Duration.ofMillis(afterMs));
+    @MethodSource("everyRouterAtEveryMoment")
+    void norDoesOneBesideARestart(List<Integer> routers, int restarted, int afterMs) {
+        cluster = running(4 * afterMs + restarted);
+        int victim = restarted == 0 ? 1 : 0;
+        step(routers);
+        cluster.world.runFor(Duration.ofMillis(afterMs));
 
-cluster.host(restarted).kill();
-cluster.machine(victim).powerOff();
-cluster.world.runFor(Duration.ofSeconds(3));
-cluster.start(restarted);
+        cluster.host(restarted).kill();
+        cluster.machine(victim).powerOff();
+        cluster.world.runFor(Duration.ofSeconds(3));
+        cluster.start(restarted);
 
-cluster.commit(20);
-}
+        cluster.commit(20);
+    }
 
-@Test
-void aLeaverThatRestartsDoesNotGiveItsLifeTwice() {
-cluster.host(1).pause();
-step(MOVED);
-awaitReady(3);
-cluster.host(2).kill();
-cluster.start(2);
-commitOnlyOnTheLeaderAndTheNewcomer();
+    @Test
+    void aLeaverThatRestartsDoesNotGiveItsLifeTwice() {
+        cluster.host(1).pause();
+        step(MOVED);
+        awaitReady(3);
+        cluster.host(2).kill();
+        cluster.start(2);
+        commitOnlyOnTheLeaderAndTheNewcomer();
 
-assertThat(cluster.commitsAnything()).isFalse();
-assertThat(cluster.count(ReplicationEvent.INHERITED)).isOne();
-}
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.count(ReplicationEvent.INHERITED)).isOne();
+    }
 
-@ParameterizedTest
+    @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDiskThatIsLostAtAStepNeedsNoOperator(boolean grown) {
         step(grown ? GROWN : MOVED);

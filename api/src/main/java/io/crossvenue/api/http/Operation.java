@@ -48,7 +48,9 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
          */
         RESCUER,
         /** An operator; or whoever can read this router's data folder, since every operator's key may be lost. */
-        KEY_ISSUER
+        KEY_ISSUER,
+        /** An operator; or whoever can read this router's data folder, since a shard that is down can keep every key from being confirmed. */
+        STOPPER
     }
 
     /** Runs on the loop. It may throw a {@link Refusal} or a {@link Problem}, or fail with one. */

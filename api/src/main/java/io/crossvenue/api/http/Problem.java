@@ -86,6 +86,17 @@ final class Problem extends RuntimeException {
         };
     }
 
+    /** Whether the cluster could not serve the request, and no shard is known to have saved it. */
+    boolean isOutage() {
+        return refusal != null
+                && !(refusal instanceof PartlySaved)
+                && (refusal.kind() == Refusal.Kind.UNAVAILABLE || refusal.kind() == Refusal.Kind.OUTCOME_UNKNOWN);
+    }
+
+    Problem adding(String advice) {
+        return new Problem(status, code, getMessage() + advice, refusal);
+    }
+
     HttpAnswer answer() {
         return new HttpAnswer(status, "application/problem+json", JsonOut.render(this, (out, problem) -> write(out)));
     }

@@ -7,6 +7,7 @@ import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
@@ -98,7 +99,7 @@ final class RequestGate implements Handler<RoutingContext> {
                         && front.desk().revision() > 0
                         && front.desk().traderWithKeyHash(keyHash) == null
                         && !front.desk().revoked(keyHash)
-                        && !issuesWithRescueKey()) {
+                        && !usesRescueKey()) {
                     refuseUnknownKey();
                     return;
                 }
@@ -159,7 +160,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     && !desk.revoked(keyHash)
                     && !apiThread.front().ready()) {
                 throw new Problem(RefusalCode.UNAVAILABLE, KEY_NOT_HEARD_OF);
-            } else if (trader == null && issuesWithRescueKey()) {
+            } else if (trader == null && usesRescueKey()) {
                 return rescuer();
             } else if (trader == null) {
                 throw wrongKey();
@@ -174,8 +175,13 @@ final class RequestGate implements Handler<RoutingContext> {
             return operation.access() == Operation.Access.RESCUER && isRead();
         }
 
-        private boolean issuesWithRescueKey() {
-            return operation.access() == Operation.Access.KEY_ISSUER && keyHash.equals(local.rescueKeyHash());
+        private boolean usesRescueKey() {
+            return (operation.access() == Operation.Access.KEY_ISSUER || stops())
+                    && keyHash.equals(local.rescueKeyHash());
+        }
+
+        private boolean stops() {
+            return operation.access() == Operation.Access.STOPPER;
         }
 
         private Problem wrongKey() {
@@ -192,7 +198,11 @@ final class RequestGate implements Handler<RoutingContext> {
             if (!keyHash.equals(local.rescueKeyHash())) {
                 throw unconfirmed();
             }
-            return new Trader(LocalRouter.RESCUE_KEY_FILE, Role.OPERATOR, List.of(keyHash), Limits.UNSET);
+            return new Trader(
+                    stops() ? DeskStop.RESCUER : LocalRouter.RESCUE_KEY_FILE,
+                    Role.OPERATOR,
+                    List.of(keyHash),
+                    Limits.UNSET);
         }
 
         /** The rest of a body that is too large is read and dropped: closing now could lose the client our answer. */
@@ -239,7 +249,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     if (failure == null) {
                         finish(answer, trader);
                     } else {
-                        finish(Problem.of(failure).answer(), trader);
+                        finish(answerTo(failure), trader);
                     }
                 });
             } catch (RuntimeException e) {
@@ -327,7 +337,15 @@ final class RequestGate implements Handler<RoutingContext> {
         }
 
         void fail(RuntimeException failure) {
-            finish(Problem.of(failure).answer(), null);
+            finish(answerTo(failure), null);
+        }
+
+        private HttpAnswer answerTo(Throwable failure) {
+            Problem problem = Problem.of(failure);
+            boolean rescuable =
+                    stops() && problem.isOutage() && apiThread.front().anyLeaderInReach() && !usesRescueKey();
+            return (rescuable ? problem.adding(". To turn a switch on all the same, " + USE_RESCUE_KEY) : problem)
+                    .answer();
         }
 
         private void finish(HttpAnswer answer, @Nullable Trader trader) {

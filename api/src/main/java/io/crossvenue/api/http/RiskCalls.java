@@ -4,6 +4,7 @@ import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Trader;
@@ -46,6 +47,12 @@ final class RiskCalls {
         JsonFields body = call.body("scope", "name", "on");
         Kill.Scope scope = body.choice("scope", Kill.Scope.class);
         Kill kill = new Kill(scope, scope == Kill.Scope.DESK && !body.has("name") ? "" : body.text("name"));
+        if (!body.flag("on") && call.trader().name().equals(DeskStop.RESCUER)) {
+            throw new Problem(
+                    Problem.HttpCode.FORBIDDEN,
+                    LocalRouter.RESCUE_KEY_FILE
+                            + " can only turn a switch on; turning one off needs an operator's key");
+        }
         return editor.change(call, new DeskChange.SetKill(kill, body.flag("on")))
                 .thenApply(desk -> HttpAnswer.ok(desk.kills(), DeskJson::kills));
     }

@@ -173,7 +173,7 @@ final class Routes {
         operator(PATCH, "/limits", "setLimits", risk::setLimits);
         operator(PATCH, "/traders/:trader/limits", "setTraderLimits", risk::setTraderLimits);
         operator(GET, "/kills", "listKills", risk::kills);
-        operator(PUT, "/kills", "setKill", risk::setKill);
+        add(PUT, "/v1/admin/kills", new Operation("setKill", Access.STOPPER, null, BODY_BYTES_MAX, risk::setKill));
         operator(PATCH, "/venues/:venue", "setVenueTerms", listings::setVenueTerms);
         operator(PUT, "/venues/:venue/fee", "setFee", listings::setFee);
         operator(DELETE, "/venues/:venue/fee/:from", "withdrawFee", bare(listings::withdrawFee));

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Kill;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpResponse;
@@ -129,7 +130,7 @@ class AccessTest {
     }
 
     @Test
-    void theRescueKeyGivesAnOperatorANewKeyAndDoesNothingElse() throws IOException {
+    void theRescueKeyGivesAnOperatorANewKeyAndReadsNothing() throws IOException {
         HttpResponse<String> lost = server.call("POST", "/v1/admin/traders/operator/keys", "a-wrong-key", "");
         assertThat(lost.statusCode()).isEqualTo(401);
         assertThat(lost.body()).contains("rescue.key");
@@ -151,6 +152,22 @@ class AccessTest {
                         .at("/changes/0/by")
                         .asText())
                 .isEqualTo("rescue.key");
+    }
+
+    @Test
+    void theRescueKeyTurnsASwitchOnButNeverOff() throws IOException {
+        assertThat(server.call("PUT", "/v1/admin/kills", TestServer.RESCUE_KEY, "{\"scope\":\"desk\",\"on\":true}")
+                        .statusCode())
+                .isEqualTo(200);
+        assertThat(server.call("PUT", "/v1/admin/kills", TestServer.RESCUE_KEY, "{\"scope\":\"desk\",\"on\":false}")
+                        .statusCode())
+                .isEqualTo(403);
+
+        assertThat(server.front.desk.kills()).containsExactly(Kill.DESK);
+        assertThat(json(server.get("/v1/admin/history?limit=1", OPERATOR))
+                        .at("/changes/0/by")
+                        .asText())
+                .isEqualTo("rescue key");
     }
 
     @Test

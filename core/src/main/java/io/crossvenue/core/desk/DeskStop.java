@@ -16,6 +16,9 @@ import java.util.stream.Stream;
  * @param seenRevision it was checked against the desk through this one, so only later ones can overtake it
  */
 public record DeskStop(long token, String by, ChangeDate date, int seenRevision, DeskChange change) {
+    /** The author of a kill that was made with a router's rescue key. No trader can have this name, and no desk can revoke it. */
+    public static final String RESCUER = "rescue key";
+
     /** Whether a shard may take this change by itself: it only ever stops something, whatever else has happened. */
     public static boolean fits(DeskChange change) {
         return change instanceof DeskChange.RevokeKey || (change instanceof DeskChange.SetKill set && set.on());

@@ -9,6 +9,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
@@ -20,11 +21,13 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
@@ -119,8 +122,21 @@ class DeskForkTest {
         assertSoftly(promise -> promise.assertThat(live).isZero());
     }
 
-    /** Shard 1 is away while shard 0 is restored, and is back only once shard 0 is down again. */
+    @Test
+    void thatOneTakesAKillWithTheRescueKey() {
+        assertThat(liveOnTheReturningShardAfter(
+                        true,
+                        (front, order) -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true))))
+                .isZero();
+    }
+
     private long liveAfterACancelOnTheReturningShard(boolean forked) {
+        return liveOnTheReturningShardAfter(forked, (front, order) -> front.cancel(ANN, order));
+    }
+
+    /** Shard 1 is away while shard 0 is restored, and is back only once shard 0 is down again. */
+    private <T> long liveOnTheReturningShardAfter(
+            boolean forked, BiFunction<Front, OrderRef, CompletableFuture<T>> call) {
         routers = Routers.spread(5, 2, 6);
         routers.venueContracts = 100;
         routers.restartVenueAs(VenueSettings.Finality.ORDERED);
@@ -145,7 +161,7 @@ class DeskForkTest {
         routers.await(() -> others.stream().anyMatch(Routers.Node::leads));
         routers.runFor(10_000);
 
-        CompletableFuture<?> cancel = routers.nodes.get(4).send(front -> front.cancel(ANN, new OrderRef.ByKey(key)));
+        CompletableFuture<?> cancel = routers.nodes.get(4).send(front -> call.apply(front, new OrderRef.ByKey(key)));
         routers.await(cancel::isDone);
         routers.runFor(20_000);
         return routers.liveAtVenue();

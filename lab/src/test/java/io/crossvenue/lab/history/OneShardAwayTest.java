@@ -7,7 +7,9 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
@@ -23,8 +25,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Two shards, of which a router has only one in reach. */
 class OneShardAwayTest {
@@ -143,25 +143,35 @@ class OneShardAwayTest {
         return told;
     }
 
+    /** Shard 0 may have been restored, and only shard 1 may know that the key was revoked. */
     @Test
-    @ExpectedToFail(
-            value = "After a power cut no key is served until every shard has had a leader",
-            withExceptions = MultipleFailuresError.class)
-    void afterAPowerCutAShardThatHasALeaderTakesACancel() {
+    void afterAPowerCutNoKeyWorksUntilEveryShardHasHadALeader() {
         OrderRef order = restOnShard0AndCutThePower();
 
+        Routers.Node node = routers.nodes.get(0);
+        assertThat(routers.refusal(node.send(front -> front.cancel(ANN, order))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.refusal(
+                        node.send(front -> front.change(ANN.name(), new DeskChange.SetKill(Kill.DESK, true)))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.nodes.get(5).start();
+        routers.awaitReady();
         assertStoppedBy(front -> front.cancel(ANN, order));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "After a power cut no key is served until every shard has had a leader",
-            withExceptions = MultipleFailuresError.class)
-    void afterAPowerCutAShardThatHasALeaderTakesAKill() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void butAShardThatHasALeaderTakesAKillWithTheRescueKey(boolean ofTheDesk) {
         restOnShard0AndCutThePower();
+        Kill kill = ofTheDesk ? Kill.DESK : new Kill(Kill.Scope.TRADER, ANN.name());
 
-        assertStoppedBy(front ->
-                front.confirmDesk().thenCompose(desk -> front.change("ops", new DeskChange.SetKill(Kill.DESK, true))));
+        assertStoppedBy(front -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(kill, true)));
+
+        routers.nodes.get(5).start();
+        routers.awaitReady();
+        assertThat(routers.ask(Front::confirmDesk).kills()).containsExactly(kill);
     }
 
     @Test

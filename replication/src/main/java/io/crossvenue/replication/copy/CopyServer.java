@@ -1,12 +1,11 @@
 package io.crossvenue.replication.copy;
 
-import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.peer.Link;
-import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.replication.peer.PeerPort;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,8 +29,8 @@ public final class CopyServer implements Link.Handler {
     }
 
     /** It takes the place of any that serves the folder of an earlier stay of the shard. */
-public static void serve(ReplicaGroup group, PeerPort peers, LogFolder folder, DiskWorker diskWorker) {
-peers.withdraw(group.service(SERVICE));
+    public static void serve(ReplicaGroup group, PeerPort peers, LogFolder folder, DiskWorker diskWorker) {
+        peers.withdraw(group.service(SERVICE));
         peers.serve(group.service(SERVICE), group.loop(), () -> new CopyServer(folder, diskWorker));
     }
 

@@ -40,10 +40,10 @@ public final class LogFolder {
     private volatile boolean spareReady;
 
     public LogFolder(Disk disk, Path dataDir, int shard, LogFormat format) {
-this(disk, dataDir.resolve("shard-" + shard), format);
-}
+        this(disk, dataDir.resolve("shard-" + shard), format);
+    }
 
-public LogFolder(Disk disk, Path shardFolder, LogFormat format) {
+    public LogFolder(Disk disk, Path shardFolder, LogFormat format) {
         this.disk = disk;
         this.path = shardFolder.resolve("raft");
         this.format = format;

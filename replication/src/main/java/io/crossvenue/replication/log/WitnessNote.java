@@ -1,15 +1,16 @@
 package io.crossvenue.replication.log;
 
-import java.io.UncheckedIOException;
 import io.crossvenue.platform.Disk;
-import org.slf4j.LoggerFactory;
-import java.util.function.Consumer;
-import java.util.function.Function;
+import io.crossvenue.replication.format.Seal;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import io.crossvenue.replication.format.Seal;
+import org.slf4j.LoggerFactory;
+
 /**
  * A small file beside a {@link Witness}. It outlasts the process and is never restored with a disk. A note only ever
  * permits something, so one that is lost or cannot be written costs time and never safety.

@@ -189,17 +189,25 @@ final class DataFolder implements AutoCloseable {
     }
 
     /** Renames the folder of a replica that has moved away, so that one which comes later starts empty. */
-    void setAside(int shard, long epoch) { if (holdsReplica(shard)) {
-Path aside = setAsideAt(shard, epoch);
-// A backup may have brought back a folder that was set aside before.
-while (disk.exists(aside)) {
-aside = aside.resolveSibling(aside.getFileName() + "-again");
-}
-disk.rename(path.resolve("shard-" + shard), aside); disk.syncFolder(path); } }
+    void setAside(int shard, long epoch) {
+        if (holdsReplica(shard)) {
+            Path aside = setAsideAt(shard, epoch);
+            // A backup may have brought back a folder that was set aside before.
+            while (disk.exists(aside)) {
+                aside = aside.resolveSibling(aside.getFileName() + "-again");
+            }
+            disk.rename(path.resolve("shard-" + shard), aside);
+            disk.syncFolder(path);
+        }
+    }
 
-Path setAsideAt(int shard, long epoch) { return path.resolve("moved-shard-" + shard + "-" + epoch); }
+    Path setAsideAt(int shard, long epoch) {
+        return path.resolve("moved-shard-" + shard + "-" + epoch);
+    }
 
-boolean holdsReplica(int shard) { return disk.exists(path.resolve("shard-" + shard).resolve("raft")); }
+    boolean holdsReplica(int shard) {
+        return disk.exists(path.resolve("shard-" + shard).resolve("raft"));
+    }
 
     void write(Identity identity) {
         write(identity, addresses());

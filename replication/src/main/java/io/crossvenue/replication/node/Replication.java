@@ -1,8 +1,5 @@
 package io.crossvenue.replication.node;
 
-import io.crossvenue.replication.copy.CopyServer;
-import io.crossvenue.replication.recovery.Heir;
-import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -16,6 +13,7 @@ import io.crossvenue.replication.ReplicaGroup;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.StateMachine;
+import io.crossvenue.replication.copy.CopyServer;
 import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.LogFolder;
 import io.crossvenue.replication.log.LogFormat;
@@ -28,6 +26,8 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.replication.peer.ShapeInquiry;
 import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.recovery.Bequests;
+import io.crossvenue.replication.recovery.Heir;
 import io.crossvenue.replication.recovery.Vouches;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -56,7 +56,7 @@ public final class Replication implements AutoCloseable {
     private final Options options;
     private final DataFolder folder;
     private final Loop portLoop;
-private final DiskWorker diskWorker;
+    private final DiskWorker diskWorker;
     private final PeerPort port;
     private final PlacementKeeper keeper;
     private final Vouches vouches;
@@ -229,7 +229,7 @@ private final DiskWorker diskWorker;
                 port,
                 keeper.rivals(),
                 new LogFolder(host.disk(), dataDir, shard, format(identity, shard)),
-witness(identity, shard),
+                witness(identity, shard),
                 machine,
                 () -> cold);
         replicas.add(replica);
@@ -238,18 +238,19 @@ witness(identity, shard),
     }
 
     private ReplicaGroup group(int shard, Loop loop) {
-return new ReplicaGroup(host, loop, membership, shard, port.placement().get().shard(shard), options);
-}
+        return new ReplicaGroup(
+                host, loop, membership, shard, port.placement().get().shard(shard), options);
+    }
 
-private LogFormat format(String identity, int shard) {
-return new LogFormat(identity, shard, membership.replicas());
-}
+    private LogFormat format(String identity, int shard) {
+        return new LogFormat(identity, shard, membership.replicas());
+    }
 
-private Witness witness(String identity, int shard) {
-return new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
-}
+    private Witness witness(String identity, int shard) {
+        return new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
+    }
 
-/** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
+    /** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
     @Override
     public void close() {
         replicas.forEach(ShardReplica::close);
@@ -272,7 +273,7 @@ return new Witness(host.memory(), witnessDir, identity, membership.self(), shard
 
     private void write(Placement placement, Runnable then) {
         noteHeirs(placement);
-latestPlacement = placement;
+        latestPlacement = placement;
         diskWorker.run(() -> folder.write(Objects.requireNonNull(latestPlacement)), then);
     }
 
@@ -281,35 +282,43 @@ latestPlacement = placement;
         Placement placement = port.placement().get();
         for (int shard = 0; shard < membership.shards(); shard++) {
             if (!placement.replicasOf(shard).contains(membership.self())) {
-                clearMovedReplica(identity, shard); } } }
+                clearMovedReplica(identity, shard);
+            }
+        }
+    }
 
-/** While the newcomer has yet to join, it can still inherit from the folder that is set aside. */
-private void clearMovedReplica(String identity, int shard) {
-ReplicaGroup group = group(shard, portLoop);
-Witness witness = witness(identity, shard);
-Bequests bequests = new Bequests(group, port, witness);
-if (bequests.isDue()) {
-bequests.leave(new LogFolder(host.disk(), dataDir, shard, format(identity, shard)).load(true, () -> {}));
-}
-witness.close();
-witness.delete();
-long epoch = group.placement().epoch();
-folder.setAside(shard, epoch);
-if (!group.placement().joining().isEmpty() && bequests.offerAsLeaver()) {
-LogFolder aside = new LogFolder(host.disk(), folder.setAsideAt(shard, epoch), format(identity, shard));
-CopyServer.serve(group, port, aside, new DiskWorker(host, portLoop, "moved-" + shard));
-} else { bequests.discard(); }
-}
+    /** While the newcomer has yet to join, it can still inherit from the folder that is set aside. */
+    private void clearMovedReplica(String identity, int shard) {
+        ReplicaGroup group = group(shard, portLoop);
+        Witness witness = witness(identity, shard);
+        Bequests bequests = new Bequests(group, port, witness);
+        if (bequests.isDue()) {
+            bequests.leave(new LogFolder(host.disk(), dataDir, shard, format(identity, shard)).load(true, () -> {}));
+        }
+        witness.close();
+        witness.delete();
+        long epoch = group.placement().epoch();
+        folder.setAside(shard, epoch);
+        if (!group.placement().joining().isEmpty() && bequests.offerAsLeaver()) {
+            LogFolder aside = new LogFolder(host.disk(), folder.setAsideAt(shard, epoch), format(identity, shard));
+            CopyServer.serve(group, port, aside, new DiskWorker(host, portLoop, "moved-" + shard));
+        } else {
+            bequests.discard();
+        }
+    }
 
-/** It comes before the placement is stored, so that no restart finds this router a newcomer without its title. */
-private void noteHeirs(Placement newer) {
-for (int shard = 0; shard < membership.shards(); shard++) {
-List<Integer> former = port.placement().get().replicasOf(shard);
-if (newer.replicasOf(shard).contains(membership.self()) && !former.contains(membership.self()) && !folder.holdsReplica(shard)) {
-Heir.named(host.newRandom(), newer.shard(shard).epoch(), former).noteBeside(witness(Objects.requireNonNull(cluster), shard));
-}
-}
-}
+    /** It comes before the placement is stored, so that no restart finds this router a newcomer without its title. */
+    private void noteHeirs(Placement newer) {
+        for (int shard = 0; shard < membership.shards(); shard++) {
+            List<Integer> former = port.placement().get().replicasOf(shard);
+            if (newer.replicasOf(shard).contains(membership.self())
+                    && !former.contains(membership.self())
+                    && !folder.holdsReplica(shard)) {
+                Heir.named(host.newRandom(), newer.shard(shard).epoch(), former)
+                        .noteBeside(witness(Objects.requireNonNull(cluster), shard));
+            }
+        }
+    }
 
     private void store(Identity identity) {
         write(identity, () -> {

@@ -1,7 +1,5 @@
 package io.crossvenue.replication.node;
 
-import io.crossvenue.replication.recovery.Heir;
-import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
@@ -23,12 +21,13 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.placement.Rivals;
 import io.crossvenue.replication.raft.PreferredLeader;
 import io.crossvenue.replication.raft.RaftReplica;
+import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.recovery.DurableState;
+import io.crossvenue.replication.recovery.Heir;
 import io.crossvenue.replication.recovery.Inheritance;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -85,7 +84,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
-this.bequests = new Bequests(group, port, witness);
+        this.bequests = new Bequests(group, port, witness);
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
         this.copies = new CopyClient(group, port, folder.format(), diskWorker);
     }
@@ -103,7 +102,7 @@ this.bequests = new Bequests(group, port, witness);
             return;
         }
         bequests.withdraw();
-        
+
         if (raft != null && newer.routers().indexOf(group.self()) == group.rank()) {
             stopServingPeers();
             group.place(newer);
@@ -113,8 +112,11 @@ this.bequests = new Bequests(group, port, witness);
             return;
         }
         if (raft != null) {
-leaveRaft(() -> {}); } else if (log == null) { loadAfresh(); }
-group.place(newer);
+            leaveRaft(() -> {});
+        } else if (log == null) {
+            loadAfresh();
+        }
+        group.place(newer);
     }
 
     /** Stops the replica for as long as there are {@link Rivals}. Any thread may call it. */
@@ -182,7 +184,7 @@ group.place(newer);
             group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
             waitingFor = "nothing; it has moved to another router";
             machine.restore(new byte[0]);
-bequeathFolder();
+            bequeathFolder();
             return;
         }
         Optional<String> obstacle = port.isAskingEarlierRouters()
@@ -202,16 +204,16 @@ bequeathFolder();
     }
 
     /** A replica that was still starting when it moved away has only its folder to give. */
-private void bequeathFolder() {
-if (bequests.isDue()) {
-onDisk(() -> folder.load(true, () -> {}), stored -> {
-bequests.leave(stored);
-bequests.offerAsLeaver();
-});
-}
-}
+    private void bequeathFolder() {
+        if (bequests.isDue()) {
+            onDisk(() -> folder.load(true, () -> {}), stored -> {
+                bequests.leave(stored);
+                bequests.offerAsLeaver();
+            });
+        }
+    }
 
-/** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
+    /** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
     private <T> void onDisk(Supplier<T> work, Consumer<T> then) {
         int began = attempt.get();
         diskWorker.get(
@@ -329,7 +331,7 @@ bequests.offerAsLeaver();
             return;
         }
         Heir heir = Heir.notedBy(witness);
-if (heir != null && isNewcomer(heir, found)) {
+        if (heir != null && isNewcomer(heir, found)) {
             waitingFor = "the log of the shard's former replicas";
             inheritance = new Inheritance(group, port, copies, heir, copy -> inherited(copy, stored));
             inheritance.start(() -> recover(found));
@@ -339,7 +341,7 @@ if (heir != null && isNewcomer(heir, found)) {
     }
 
     private boolean isNewcomer(Heir heir, Found found) {
-return heir.epoch() == group.placement().epoch()
+        return heir.epoch() == group.placement().epoch()
                 && found.testimony == null
                 && group.placement().joining().contains(group.self());
     }
@@ -411,11 +413,11 @@ return heir.epoch() == group.placement().epoch()
     private void join(LogBatch installed, long serial) {
         declaredLoss = recovery == null ? 0 : recovery.declaredLoss();
         if (recovery != null) {
-Heir.renounce(witness);
-bequests.beginLife();
-}
-bequests.offerAsVoter(this::tellState);
-recovery = null;
+            Heir.renounce(witness);
+            bequests.beginLife();
+        }
+        bequests.offerAsVoter(this::tellState);
+        recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
@@ -431,7 +433,7 @@ recovery = null;
     private void startAgain(String why, Runnable onDisk) {
         LOG.error("Shard {}: leaving its group to recover, because {}", group.shard(), why);
         bequests.withdraw();
-leaveRaft(onDisk);
+        leaveRaft(onDisk);
     }
 
     private void leaveRaft(Runnable onDisk) {
@@ -442,16 +444,16 @@ leaveRaft(onDisk);
         leaving.stop();
         stopServingPeers();
         // In a later turn, when the group has its new placement.
-written.whenDurable(() -> group.loop().execute(() -> {
-written.close();
-log = null;
-witness.retire();
-if (group.rank() < 0) {
-bequests.leave(DurableState.of(written));
-bequests.offerAsLeaver();
-}
-diskWorker.run(onDisk, ifCurrent(this::load));
-}));
+        written.whenDurable(() -> group.loop().execute(() -> {
+            written.close();
+            log = null;
+            witness.retire();
+            if (group.rank() < 0) {
+                bequests.leave(DurableState.of(written));
+                bequests.offerAsLeaver();
+            }
+            diskWorker.run(onDisk, ifCurrent(this::load));
+        }));
     }
 
     private void servePeers() {

@@ -3,15 +3,13 @@ package io.crossvenue.replication.peer;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Placement;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 
 /** The newest placement that this router has on its disk. Any thread may use it. */
 public final class CurrentPlacement {
     private final List<Runnable> followers = new CopyOnWriteArrayList<>();
-    
+
     private volatile Placement placement;
 
     public CurrentPlacement(Placement first) {

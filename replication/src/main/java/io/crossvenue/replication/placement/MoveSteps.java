@@ -76,7 +76,10 @@ record MoveSteps(Placement placement, Reports reports) {
             if (report == null) {
                 return Optional.of("word from router " + router + ", which must be running");
             } else if (report.stage() == Stage.NEEDS_A_RESTART) {
-                return Optional.of(anotherIsJoining(shard) ? "its turn" : "router " + router + " to be restarted, since it has held this shard before");
+                return Optional.of(
+                        anotherIsJoining(shard)
+                                ? "its turn"
+                                : "router " + router + " to be restarted, since it has held this shard before");
             } else if (stage(shard, router) != Stage.COPIED) {
                 return Optional.of("router " + router + " to copy the finished orders (" + report.percent() + "%)");
             }
@@ -96,12 +99,14 @@ record MoveSteps(Placement placement, Reports reports) {
     }
 
     /** A restart would then leave that shard no replica to spare. A newcomer that is down is not waited for. */
-private boolean anotherIsJoining(int shard) {
-return IntStream.range(0, placement.shards().size()).anyMatch(other -> other != shard
-&& placement.shard(other).joining().stream().anyMatch(router -> reports.of(other, router) != null));
-}
+    private boolean anotherIsJoining(int shard) {
+        return IntStream.range(0, placement.shards().size())
+                .anyMatch(other -> other != shard
+                        && placement.shard(other).joining().stream()
+                                .anyMatch(router -> reports.of(other, router) != null));
+    }
 
-private List<Integer> notVoting(int shard, List<Integer> routers) {
+    private List<Integer> notVoting(int shard, List<Integer> routers) {
         return routers.stream()
                 .filter(router -> stage(shard, router) != Stage.FOLLOWING && stage(shard, router) != Stage.LEADING)
                 .toList();

@@ -1,20 +1,21 @@
 package io.crossvenue.replication.recovery;
 
-import io.crossvenue.replication.format.BinaryFields;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import io.crossvenue.replication.log.LogBatch;
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.replication.ReplicaGroup;
-import java.util.Collections;
-import io.crossvenue.replication.log.WitnessNote;
-import java.util.ArrayList;
-import java.util.function.Consumer;
+import io.crossvenue.replication.format.BinaryFields;
+import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.StoredLog;
-import java.util.List;
+import io.crossvenue.replication.log.Witness;
+import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.replication.peer.PeerPort;
 import java.nio.ByteBuffer;
-import io.crossvenue.replication.log.Witness;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What a replica gives to the {@link Inheritance} of each newcomer after a step of a move. A leaver gives its own life, and
  * a replica that stays gives its log to each rank that was added.
@@ -37,7 +38,12 @@ public final class Bequests {
      * @param heirs by rank, the name of the heir that has asked, or 0
      * @param last the state in which the replica left the shard; null while it stays
      */
-    private record Will(long epoch, int rank, int formerReplicas, List<Long> heirs, @Nullable DurableState last) {}
+    private record Will(
+            long epoch,
+            int rank,
+            int formerReplicas,
+            List<Long> heirs,
+            @Nullable DurableState last) {}
 
     public Bequests(ReplicaGroup group, PeerPort port, Witness witness) {
         this.group = group;
@@ -54,8 +60,10 @@ public final class Bequests {
 
     /** Call it before a new life first votes. An earlier life may have had heirs in this epoch, so this one has none. */
     public void beginLife() {
-// A shard with one replica never moves.
-if (!group.others().isEmpty()) { draw(group.rank(), group.routers().size(), null); }
+        // A shard with one replica never moves.
+        if (!group.others().isEmpty()) {
+            draw(group.rank(), group.routers().size(), null);
+        }
     }
 
     /**
@@ -112,9 +120,11 @@ if (!group.others().isEmpty()) { draw(group.rank(), group.routers().size(), null
     }
 
     /** For a replica that has left, once its heir has joined. */
-public void discard() { note.delete(); }
+    public void discard() {
+        note.delete();
+    }
 
-/** Call it before the group changes its epoch. */
+    /** Call it before the group changes its epoch. */
     public void withdraw() {
         offered.forEach(RecoveryResponder::close);
         offered.clear();
@@ -148,7 +158,10 @@ public void discard() { note.delete(); }
     private void write(Will written) {
         byte[] last = written.last == null ? new byte[0] : new RecoveryResponse(0, 0, written.last).encode();
         note.write((3 + written.heirs.size()) * Long.BYTES + last.length, to -> {
-            to.putLong(written.epoch).putInt(written.rank).putInt(written.formerReplicas).putInt(written.heirs.size());
+            to.putLong(written.epoch)
+                    .putInt(written.rank)
+                    .putInt(written.formerReplicas)
+                    .putInt(written.heirs.size());
             written.heirs.forEach(to::putLong);
             BinaryFields.putBytes(to, last);
         });
@@ -158,9 +171,17 @@ public void discard() { note.delete(); }
         long epoch = from.getLong();
         int rank = from.getInt();
         int formerReplicas = from.getInt();
-        List<Long> heirs = new ArrayList<>(Stream.generate(from::getLong).limit(from.getInt()).toList());
+        List<Long> heirs = new ArrayList<>(
+                Stream.generate(from::getLong).limit(from.getInt()).toList());
         byte[] last = BinaryFields.bytes(from);
-        return new Will(epoch, rank, formerReplicas, heirs,
-                last.length == 0 ? null : RecoveryResponse.decode(last, group.membership().replicas()).durableState());
+        return new Will(
+                epoch,
+                rank,
+                formerReplicas,
+                heirs,
+                last.length == 0
+                        ? null
+                        : RecoveryResponse.decode(last, group.membership().replicas())
+                                .durableState());
     }
 }

@@ -43,14 +43,11 @@ public record DurableState(
     /** That of a replica that takes part in Raft. */
     public static DurableState of(DurableLog log) {
         return voting(log.generation(), log.hardState(), log.last());
-}
+    }
 
-static DurableState voting(long generation, HardState hardState, Position last) {
-return new DurableState(generation, hardState, last,
-                StoredLog.Condition.INTACT,
-                Position.START,
-                0,
-                Phase.VOTING);
+    static DurableState voting(long generation, HardState hardState, Position last) {
+        return new DurableState(
+                generation, hardState, last, StoredLog.Condition.INTACT, Position.START, 0, Phase.VOTING);
     }
 
     public DurableState declaring(long loss) {

@@ -1,10 +1,11 @@
 package io.crossvenue.replication.recovery;
 
-import java.util.stream.Stream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.random.RandomGenerator;
 import io.crossvenue.replication.log.Witness;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A newcomer's title to an {@link Inheritance}. It is noted beside the witness, so a newcomer that restarts can ask again
  * under the same name. The note is deleted before the replica says anything that a peer could rely on.
@@ -22,8 +23,11 @@ public record Heir(long epoch, long name, List<Integer> former) {
     }
 
     public static @Nullable Heir notedBy(Witness witness) {
-        return witness.note(NOTE).read(from -> new Heir(
-                from.getLong(), from.getLong(), Stream.generate(from::getInt).limit(from.getInt()).toList()));
+        return witness.note(NOTE)
+                .read(from -> new Heir(
+                        from.getLong(),
+                        from.getLong(),
+                        Stream.generate(from::getInt).limit(from.getInt()).toList()));
     }
 
     public static void renounce(Witness witness) {

@@ -23,8 +23,6 @@ public final class Inheritance {
     /** Lower than any generation that a recovery claims. */
     private static final long FIRST_GENERATION = 1;
 
-    
-
     private static final long ANSWER_WITHIN_NS = TimeUnit.SECONDS.toNanos(2);
     private static final long COPY_WITHIN_NS = TimeUnit.SECONDS.toNanos(30);
 
@@ -43,19 +41,14 @@ public final class Inheritance {
     private boolean asking;
     private boolean abandoned;
 
-    
     public Inheritance(
-            ReplicaGroup group,
-            PeerPort port,
-            CopyClient copies,
-            Heir title,
-            Consumer<ReplicaCopy> onInherited) {
+            ReplicaGroup group, PeerPort port, CopyClient copies, Heir title, Consumer<ReplicaCopy> onInherited) {
         this.group = group;
         this.port = port;
         this.copies = copies;
         this.onInherited = onInherited;
         List<Integer> former = title.former();
-service = Bequests.service(group, former.size(), group.rank());
+        service = Bequests.service(group, former.size(), group.rank());
         rankIsNew = group.rank() >= former.size();
         givers = rankIsNew ? former : List.of(former.get(group.rank()));
         heir = title.name();

@@ -174,8 +174,10 @@ public final class Recovery implements RecoveryResponder.Source {
     public void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         hardState = hardState.withGeneration(group.rankOf(router), question.claim());
         // A fellow newcomer that has claimed nothing relies on nothing, and must not cost this one its inheritance.
-if (!answered && (question.claim() > 0 || !group.placement().joining().contains(router))) {
-Heir.renounce(witness); answered = true; }
+        if (!answered && (question.claim() > 0 || !group.placement().joining().contains(router))) {
+            Heir.renounce(witness);
+            answered = true;
+        }
         reply.accept(durableState().declaring(declaredLoss));
         if (claim == 0
                 && question.claim() > 0
@@ -227,7 +229,7 @@ Heir.renounce(witness); answered = true; }
         if (claim == 0 || generationOf(group.self()) > claim) {
             if (all.allowsAClaim() || (claim == 0 && awaitedByPeer)) {
                 Heir.renounce(witness);
-witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
+                witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
                 hardState = hardState.withGeneration(group.rank(), claim);
                 ask();

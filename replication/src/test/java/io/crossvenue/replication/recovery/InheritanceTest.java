@@ -1,6 +1,5 @@
 package io.crossvenue.replication.recovery;
 
-import io.crossvenue.replication.log.Witness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
@@ -19,6 +18,7 @@ import io.crossvenue.replication.log.Position;
 import io.crossvenue.replication.log.ReplicaCopy;
 import io.crossvenue.replication.log.Snapshot;
 import io.crossvenue.replication.log.StoredLog;
+import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 class InheritanceTest {
     private static final List<Integer> FORMER = List.of(0, 1, 2);
     private static final List<Integer> GROWN = List.of(0, 1, 2, 3, 4);
-private static final LogFormat FORMAT = new LogFormat(Cluster.IDENTITY, 0, 3);
+    private static final LogFormat FORMAT = new LogFormat(Cluster.IDENTITY, 0, 3);
     private static final HardState KNOWN = new HardState(4, 0, List.of(10L, 11L, 12L));
     private static final Position SHORT = new Position(3, 20);
     private static final Position LONG = new Position(4, 10);
@@ -120,18 +120,21 @@ private static final LogFormat FORMAT = new LogFormat(Cluster.IDENTITY, 0, 3);
         folder.install(ReplicaCopy.of(new Snapshot(onDisk, new byte[] {1}), FORMAT.emptyLog()), 0);
         CopyServer.serve(group, port, folder, worker(group));
         ShardPlacement grown = group.placement();
-Bequests bequests = new Bequests(group, port, new Witness(group.host().memory(), Path.of("/shm"), Cluster.IDENTITY, router, 0));
-group.place(ShardPlacement.atRest(FORMER));
-bequests.beginLife();
-group.place(grown);
-bequests.offerAsVoter(state);
+        Bequests bequests = new Bequests(
+                group, port, new Witness(group.host().memory(), Path.of("/shm"), Cluster.IDENTITY, router, 0));
+        group.place(ShardPlacement.atRest(FORMER));
+        bequests.beginLife();
+        group.place(grown);
+        bequests.offerAsVoter(state);
     }
 
     private void inherit() {
         ReplicaGroup group = group(3);
         PeerPort port = port(group);
         CopyClient copies = new CopyClient(group, port, FORMAT, worker(group));
-        group.loop().execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), inherited::add).start(() -> late++));
+        group.loop()
+                .execute(() -> new Inheritance(group, port, copies, new Heir(1, 7, former), inherited::add)
+                        .start(() -> late++));
         world.runFor(Duration.ofSeconds(5));
     }
 

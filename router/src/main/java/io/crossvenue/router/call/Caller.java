@@ -3,6 +3,7 @@ package io.crossvenue.router.call;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Revision;
 import java.util.List;
@@ -66,6 +67,11 @@ public final class Caller {
         front.link().flush();
     }
 
+    /** Whether the call is a kill that rests on a router's rescue key, and so on no key of the desk. */
+    public boolean isRescuer() {
+        return by().equals(DeskStop.RESCUER);
+    }
+
     /** A router that is cut off from shard 0 must not go on honouring a revoked key. */
     public void checkKey(Desk committed) {
         if (keyMayBeRevoked(by(), committed)) {
@@ -81,6 +87,7 @@ public final class Caller {
         } else if (envelope.call() instanceof Call.TakeStop && seen.revision() > committed.revision()) {
             return false; // A stop does not wait for this shard to catch up, and the front knows better.
         } else if (trader.isEmpty()
+                || trader.equals(DeskStop.RESCUER)
                 || seen.equals(committed.version())
                 || (seen.revision() == 0 && committed.trader(trader) == null)) {
             return false; // The last is a router's call in its own name.

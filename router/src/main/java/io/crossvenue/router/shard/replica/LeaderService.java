@@ -93,6 +93,7 @@ final class LeaderService {
         return call instanceof Call.ShowHealth
                 || call instanceof Call.AwaitDesk
                 || (call instanceof Call.TakeStop take && take.relayed())
+                || caller.isRescuer()
                 || ((call instanceof Call.Revise || call instanceof Call.StageDesk)
                         && committed.desk().trader(caller.by()) == null);
     }
