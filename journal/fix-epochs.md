@@ -99,7 +99,8 @@ The verdict is that they are now as strict as before, apart from the promises th
 
 ## What stays
 
-- A cancel passes every epoch, and spares only an order that a later Logon of its own SenderCompID entered. It can still end one that got the name in another way.
+- A cancel passes every epoch, and spares an order that a later Logon of its own SenderCompID entered. If the name came in another way, and perhaps after the cancel's SendingTime, the router asks the shard whether a later Logon exists, and if so leaves the cancel to it.
+  The date alone would drop the cancel of an engine that had set its clock back. The Logon alone would drop the cancel of an old HTTP order whenever its engine reconnected. With both, only a SendingTime that jumped ahead misleads, and that message looks just like a prompt one.
 - An order's memory of its spent ids is bounded. Past 10,000 irregular ones it either counts a skipped number as used or must soon refuse every id.
 - If most clocks were far ahead at a Logon and shard 0 alone is then restored, other shards refuse that SenderCompID until the clocks have caught up. Another SenderCompID works.
 - `TombstoneReplay` keeps what old logs need: a lapsed tombstone moved the log's clock, and replicas compare that.

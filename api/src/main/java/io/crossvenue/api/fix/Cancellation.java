@@ -14,7 +14,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     void start() {
         ReportedOrder known = request.sessionContext().reportedOrders().get(subject.named());
         boolean found =
-                subject.named() instanceof OrderRef.ById || (known != null && !request.meantAnother(known.order()));
+                subject.named() instanceof OrderRef.ById || (known != null && !request.meantAnother(known.order()) && !request.namedSince(known.order()));
         if (message.origin().replayed() || !found) {
             lookUp();
         } else {

@@ -1,5 +1,7 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.order.OrderStep;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
@@ -63,6 +65,40 @@ record ChangeRequest(
                 || (origin.replayed() && (sessionContext.checkpoints().refused(origin.sequence()) || precedes(order)));
     }
 
+    /**
+     * Whether the order may have got its name from someone else after this was sent. If the engine has logged on again
+     * meanwhile, it may have been told that no order had that name.
+     */
+    boolean namedSince(Order order) {
+        FixOrigin entry = order.submitted().options().fix();
+        int amendment = order.amendments().stream()
+                .map(Amendment::id)
+                .toList()
+                .indexOf(message.target().clOrdId());
+        boolean ownName = order.amendedAt().sharesSourceWith(date)
+                || (amendment < 0
+                        && entry != null
+                        && sessionContext.finder().epoch().logon().equals(entry.enteredBy()));
+        if (ownName || message.target().orderId() != null) {
+            return false;
+        }
+        long namedMicros = amendment < 0
+                ? order.createdAtMicros()
+                : order.timeline().steps().stream()
+                        .filter(step -> step.requested() > order.trimmed().amendments() + amendment)
+                        .mapToLong(OrderStep::atMicros)
+                        .findFirst()
+                        .orElse(order.updatedAtMicros());
+        return namedMicros + CLOCKS_MICROS > date.earliestMicros();
+    }
+
+    /** The order that a cancel has found, unless the cancel is in doubt and a later Logon is there to send it again. */
+    CompletableFuture<Order> unlessLeftBehind(Order order) {
+        return namedSince(order) && !meantAnother(order)
+                ? sessionContext.finder().unlessSuperseded(order)
+                : CompletableFuture.completedFuture(order);
+    }
+
     /** Another engine's clock may be off, so the cluster's must agree. */
     private boolean precedes(Order order) {
         FixOrigin entry = order.submitted().options().fix();
@@ -81,9 +117,11 @@ record ChangeRequest(
     /** A resent cancel may have taken effect by a name that has lapsed since. Its order then has the cancel's own ClOrdID. */
     private CompletableFuture<Order> find(Subject subject) {
         OrderFinder finder = sessionContext.finder();
-        return message instanceof ApplicationRequest.Cancel && origin().resent()
-                ? finder.orCancelledBy(finder.findOrRuleOut(subject), sessionContext.ownKey(message))
-                : finder.findOrRuleOut(subject);
+        if (!(message instanceof ApplicationRequest.Cancel)) {
+            return finder.findOrRuleOut(subject);
+        }
+        CompletableFuture<Order> found = finder.findOrRuleOut(subject).thenCompose(this::unlessLeftBehind);
+        return origin().resent() ? finder.orCancelledBy(found, sessionContext.ownKey(message)) : found;
     }
 
     /** Refuses it once every router will know not to act on its replay. If that cannot be saved, it runs {@code unsaved}. */

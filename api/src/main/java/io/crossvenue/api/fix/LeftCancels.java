@@ -21,8 +21,7 @@ final class LeftCancels {
     private final Loop loop;
     private final Map<String, Integer> byTrader = new HashMap<>();
 
-    /** @param meantAnother whether an order with the right name is still not the one that the trader meant */
-    record Cancel(ApplicationRequest.Cancel request, CompletableFuture<Subject> about, Predicate<Order> meantAnother) {}
+    record Cancel(ChangeRequest request, CompletableFuture<Subject> about) {}
 
     LeftCancels(Host host, Loop loop) {
         this.host = host;
@@ -44,7 +43,7 @@ final class LeftCancels {
     private void attempt(OrderFinder finder, Cancel cancel, Subject subject) {
         String cancelId = cancel.request().origin().id();
         finder.findOrRuleOut(subject)
-                .thenCompose(order -> cancel.meantAnother().test(order)
+                .thenCompose(cancel.request()::unlessLeftBehind).thenCompose(order -> cancel.request().meantAnother(order)
                         ? CompletableFuture.completedFuture(null)
                         : finder.front().cancel(finder.trader(), new OrderRef.ById(order.id()), cancelId))
                 .whenComplete((unused, failure) -> {

@@ -74,6 +74,14 @@ record OrderFinder(Front front, Trader trader, LogonEpoch epoch, FirstSentOrders
         return epoch.callAfterAll(current -> front.ruleOut(current, key, terms, null));
     }
 
+    /** Fails with {@code SUPERSEDED} if the order's shard has seen a later Logon. It asks about a name that nothing can have. */
+    CompletableFuture<Order> unlessSuperseded(Order order) {
+        return ruleOut(order.key().ofCancel(""), null)
+                .exceptionallyCompose(failure -> ClusterRequests.passing(ClusterRequests.refusalIn(failure))
+                        ? CompletableFuture.failedFuture(failure)
+                        : CompletableFuture.completedFuture(order));
+    }
+
     /** No OrderID is known before its order is saved, so nothing can come to have an unknown one. */
     private CompletableFuture<Order> findRoot(Subject subject) {
         if (!(subject.root() instanceof OrderRef.ByKey root)) {

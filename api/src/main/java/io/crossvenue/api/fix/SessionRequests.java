@@ -150,7 +150,7 @@ final class SessionRequests {
     private void startCancel(ApplicationRequest.Cancel cancel) {
         ChangeRequest change = received(cancel);
         Given about = trace(cancel.target(), cancel.origin().sequence());
-        LeftCancels.Cancel unanswered = new LeftCancels.Cancel(cancel, about.subject(), change::meantAnother);
+        LeftCancels.Cancel unanswered = new LeftCancels.Cancel(change, about.subject());
         cancels.add(unanswered);
         OrderKey own = sessionContext.ownKey(cancel);
         Runnable named = nameChange(own, about);

@@ -86,6 +86,42 @@ class UnknownNameTest extends OneOrderFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void andOneThatGotItFromAReplacementOrAnotherEngineAfterItWasRuledOut(boolean replacement, boolean hangsUp) {
+        enterAndReplace();
+        RawTrader first = alice;
+        String held = RawTrader.frame(first.body("F", "11=x|41=b|55=RAIN|54=1"));
+        alice = bench.logOn("alice");
+        ask("H", "b");
+        if (replacement) {
+            alice.send("G", replace("b", "41=g0", 300));
+        } else {
+            secondEngine().send("D", "11=b|" + BUY_100);
+        }
+
+        cluster.answers.shut();
+        first.write(held);
+        if (hangsUp) {
+            first.hangUp();
+        }
+        cluster.answers.open();
+        bench.pass(1);
+
+        assertThat(cluster.named(replacement ? "a" : "b").isFinal()).isFalse();
+    }
+
+    @Test
+    void itEndsAnotherEnginesOrderThatHadTheNameBeforeItWasSent() {
+        secondEngine().send("D", "11=a|" + BUY_100);
+        bench.pass(5);
+        bench.logOn("alice").send("G", replace("g0", "41=a", 200));
+
+        alice.send("F", "11=x|41=a|55=RAIN|54=1");
+
+        assertThat(cluster.named("a").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    @ParameterizedTest
     @CsvSource({"alice-2, 41=a", "alice, 41=a|37=K001"})
     void itEndsOneThatIsAnotherEnginesOrIsNamedByItsOrderId(String sender, String names) {
         bench.logOn("alice", sender, "").send("D", "11=a|" + BUY_100);
