@@ -95,7 +95,7 @@ function failedKill({ message, unknown, judged }) {
 
 function wayOut() {
   const pull = `crossvenue admin pull ${routers.reach === "unreachable" ? "ROUTER" : routers.status.id}`;
-  return `Orders may still be filling. While a shard has no leader, "${pull}" on that router's machine cancels all of the desk's children.`;
+  return `Orders may still be filling. While a shard has no leader, "${pull}" on that router's machine cancels all of the desk's children. It may ask to be run again with the rescue key.`;
 }
 
 /** @param {Kill} kill */

@@ -73,9 +73,10 @@ export function askToAmend(order, orders) {
       if (typedIn.size === 0) throw new Retype(size, "Type a new size or a new limit.");
       if (change.size === 0) throw new Retype(size, SIZE_RULE);
       if (change.limit === "") throw new Retype(limit, LIMIT_RULE);
-      if (warning.textContent && !warned) {
+      // The warning puts the focus in the limit, so a doubled Enter does not confirm it.
+      if (warning.textContent && (!warned || document.activeElement === limit)) {
         warned = true;
-        throw new Retype(limit, "Not sent yet. Confirm again to trade at any price, or type another limit.");
+        throw new Retype(limit, "Not sent yet. Use the button to trade at any price, or type another limit.");
       }
       try {
         orders.merge((await deliver("PATCH", path`/v1/orders/${order.orderId}`, { amendId, ...change }, { onRepeat })).body);

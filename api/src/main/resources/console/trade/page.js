@@ -22,7 +22,7 @@ export function startTrade(me, orders) {
   startCancelAll(orders);
   startBook(ticket);
   startPreview(ticket);
-  startSubmission(me.name, ticket, orders, {
+  const submission = startSubmission(me.name, ticket, orders, {
     // Delete and A must not act on an earlier order by mistake, nor on this one in place of one that was picked since.
     onEntered: () => blotter.select(""),
     onAccepted: (orderId) => blotter.selected() || blotter.select(orderId),
@@ -31,12 +31,18 @@ export function startTrade(me, orders) {
   keyboard.addEventListener("disarm", contracts.close);
   keyboard.addEventListener("stop", () => blotter.select(""));
 
+  /**
+   * A name such as S12 reads as a side and a size. Whoever begins an order instead of giving that one its limit has not noticed.
+   * @param {() => void} step
+   */
+  const choose = (step) => (/** @type {KeyboardEvent} */ event) => !submission.awaitsLimit() && always(step)(event);
+
   shortcuts(byId("trade"), {
     "/": always(contracts.search),
-    b: always(() => ticket.begin("buy")),
-    s: always(() => ticket.begin("sell")),
-    y: always(() => ticket.set({ outcome: "yes" })),
-    n: always(() => ticket.set({ outcome: "no" })),
+    b: choose(() => ticket.begin("buy")),
+    s: choose(() => ticket.begin("sell")),
+    y: choose(() => ticket.set({ outcome: "yes" })),
+    n: choose(() => ticket.set({ outcome: "no" })),
     o: always(() => byId("blotter-rows").focus()),
     f: always(() => inputById("blotter-search").select()),
     a: detail.amend,

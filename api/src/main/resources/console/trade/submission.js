@@ -5,7 +5,7 @@ import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { button, byId, fill, say, tag } from "../ui/dom.js";
 import { capitalised } from "../ui/format.js";
-import { focusKeys, stopKeyboard } from "../ui/keyboard.js";
+import { disarm, focusKeys, keyboard, stopKeyboard } from "../ui/keyboard.js";
 import { holdsAName } from "./figures.js";
 import { isAnyPrice, optionsText, termsText } from "./words.js";
 
@@ -74,10 +74,12 @@ export function startSubmission(trader, ticket, orders, listener) {
     report(request, "warn", `${doubt} Repeating it cannot trade twice.`, tag("div.actions", ...choices));
   }
 
+  /** After an order the focus is in the size, so that is where a search lands if its slash was missed. */
+  const nameInTicket = () => ["size", "limit"].some((name) => holdsAName(ticket.value(name)));
+
   /** An order that cannot leave now must not leave later, so the person learns why. */
   function onEnter() {
-    // After an order the focus is in the size, so that is where a search lands if its slash was missed.
-    if (["size", "limit"].some((name) => holdsAName(ticket.value(name)))) {
+    if (nameInTicket()) {
       stopKeyboard("A name was typed in the ticket, and not in the search", true);
       return false;
     }
@@ -126,6 +128,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     sendTicket();
   });
   ticket.form.addEventListener("focusout", () => (retyping = false));
+  keyboard.addEventListener("escape", () => nameInTicket() && disarm());
   ticket.form.addEventListener("input", () => say(byId("ticket-problem"), ""));
 
   const saved = JSON.parse(sessionStorage.getItem(storageKey) ?? "null");
@@ -133,6 +136,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     setUnconfirmed(saved);
     askWhatNext(saved, "This order may or may not have been saved.");
   }
+  return { awaitsLimit: () => retyping };
 }
 
 /**

@@ -10,7 +10,7 @@ const LOST = "A key had no effect";
 
 /** @typedef {(event: KeyboardEvent) => boolean} Action says whether it took effect */
 
-/** Sends `disarm` when the open contract may not be the one that the typist has in mind, and `stop` at a lost key. */
+/** Sends `disarm` when the open contract may not be the one that the typist has in mind, `stop` at a lost key, and `escape`. */
 export const keyboard = new EventTarget();
 
 /** @type {{scope: HTMLElement, actions: Record<string, Action>}[]} */
@@ -84,6 +84,7 @@ function onKey(event) {
   const target = /** @type {HTMLInputElement} */ (event.target);
   // Wherever it lands, it may be the start of another contract's name.
   if (key === "/") disarm();
+  if (key === "Escape") keyboard.dispatchEvent(new Event("escape"));
   const chord = (event.ctrlKey || event.metaKey || event.altKey) && key !== "Enter";
   if (chord || !(TYPES.test(key) || ACTS.test(key))) return;
   typing = true;
@@ -94,10 +95,13 @@ function onKey(event) {
     // Backspace is how a typist takes a slip back.
     stopKeyboard(LOST, key !== "Backspace");
   } else if (!(action ? action(event) : browserActsOn(event))) {
-    stopKeyboard(LOST, /^[/bsyn]$/.test(key) || target.closest("#contracts") !== null);
+    stopKeyboard(LOST, chooses(key, target));
   }
   if (stoppedBy || action) event.preventDefault();
 }
+
+/** Whether a lost key may have been meant to choose what to trade. @param {string} key @param {HTMLElement} target */
+const chooses = (key, target) => /^([/bsyn]|Arrow(Up|Down))$/.test(key) || target.closest("#contracts") !== null;
 
 /** @param {string} key */
 function shortcutFor(key) {
@@ -119,7 +123,7 @@ function takes(field, key) {
   return isTextField(field) || field.matches("select");
 }
 
-function disarm() {
+export function disarm() {
   keyboard.dispatchEvent(new Event("disarm"));
 }
 

@@ -13,7 +13,7 @@ export function browserActsOn({ key, repeat, target }) {
   if (key === "Tab" || node.matches("select")) return true;
   // A form reports for itself whether it did what Enter asked.
   if (key === "Enter") return !repeat && node.matches("form input, button, summary, a");
-  if (node.closest("[data-figures-only]") && TYPES.test(key) && !/[\d.,]/.test(key)) return false;
+  if (node.closest("[data-figures-only]") && (key === "Delete" || (TYPES.test(key) && !/[\d.,]/.test(key)))) return false;
   if (isTextField(node)) return edits(node, key, repeat);
   if (key === " " && node.matches("input, button, summary")) return true;
   if (key.startsWith("Arrow") && node.matches("[type=radio]")) return true;

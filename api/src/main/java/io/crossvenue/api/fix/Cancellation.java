@@ -13,8 +13,8 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
     /** A name is looked up first unless the session knows its order, or a held-up cancel could end a later order with that name. */
     void start() {
         ReportedOrder known = request.sessionContext().reportedOrders().get(subject.named());
-        boolean found =
-                subject.named() instanceof OrderRef.ById || (known != null && !request.meantAnother(known.order()) && !request.namedSince(known.order()));
+        boolean found = subject.named() instanceof OrderRef.ById
+                || (known != null && !request.meantAnother(known.order()) && !request.namedSince(known.order()));
         if (message.origin().replayed() || !found) {
             lookUp();
         } else {

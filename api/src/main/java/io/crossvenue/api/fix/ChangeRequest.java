@@ -1,7 +1,5 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.core.order.OrderStep;
-import io.crossvenue.core.order.Amendment;
 import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.report.ReportedOrder;
 import io.crossvenue.api.fix.request.ApplicationRequest;
@@ -10,8 +8,10 @@ import io.crossvenue.api.fix.session.AcceptorSession;
 import io.crossvenue.api.fix.session.TraderClock;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,16 +1,13 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 
 /** Carries out the cancels that one API thread's sessions had received, and not answered, when they ended. */
 final class LeftCancels {
@@ -43,7 +40,8 @@ final class LeftCancels {
     private void attempt(OrderFinder finder, Cancel cancel, Subject subject) {
         String cancelId = cancel.request().origin().id();
         finder.findOrRuleOut(subject)
-                .thenCompose(cancel.request()::unlessLeftBehind).thenCompose(order -> cancel.request().meantAnother(order)
+                .thenCompose(cancel.request()::unlessLeftBehind)
+                .thenCompose(order -> cancel.request().meantAnother(order)
                         ? CompletableFuture.completedFuture(null)
                         : finder.front().cancel(finder.trader(), new OrderRef.ById(order.id()), cancelId))
                 .whenComplete((unused, failure) -> {

@@ -78,6 +78,29 @@ class LostKeyTest extends ConsoleFixture {
     }
 
     @Test
+    void aNameOrAnArrowThatMissedTheContractsDoesNotTradeTheOneBefore() {
+        openContract(0, key, "C10");
+        for (String missed : List.of("S12" + ENTER, "C12" + ESCAPE, "" + ESCAPE + ARROW_DOWN + ESCAPE)) {
+            reopenWithAReadyTicket("C10");
+            browser.press(missed, "b9", TAB, "0.55", ENTER);
+            assertStoppedWith(0);
+        }
+    }
+
+    @Test
+    void deleteAfterARefusedAmendmentIsNotTakenForACancel() {
+        rest(key, "C14");
+        openContract(0, key, "C14");
+        browser.click(ORDER);
+
+        browser.press("a0", ENTER);
+        browser.sees("dialog", "Size is a whole number");
+        browser.press(DELETE);
+
+        assertStoppedWith(1);
+    }
+
+    @Test
     void sizesThatAreTypedBlindDoNotTradeAtAnyPrice() {
         operate("PATCH", "/v1/admin/traders/T" + trader + "/limits", Map.of("orderSize", 500));
         openContract(0, key, "C8");

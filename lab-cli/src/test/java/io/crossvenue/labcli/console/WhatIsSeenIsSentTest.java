@@ -222,11 +222,11 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
         rest(key, "C3");
         openContract(0, key, "C3");
         browser.click(ORDER);
-        browser.press("a", TAB, "1", ENTER);
+        browser.press("a", TAB, "1", ENTER, ENTER);
         browser.sees("dialog", "A limit of 1 buys at any price", "Not sent yet");
         assertThat(saved()).containsExactly("buy 100 yes C3 0.45");
 
-        browser.press(ENTER);
+        browser.press(TAB, TAB, ENTER);
         browser.sees(ORDER, "1.0000");
         browser.seesNo("dialog");
         browser.press(DELETE);
