@@ -191,9 +191,14 @@ public final class OwnBook {
         return Math.max(0, displayed - level.total() - left);
     }
 
-    /** Size that {@code owner} means to take. With a priority, orders that come later wait to see whether it does. */
-    public void claim(String owner, @Nullable ClaimPriority priority, Side taker, int price, long size) {
-        claims().claim(owner, priority, taker, price, size);
+    /** A child is aimed at this size, so it is on offer to no other. */
+    public void claim(String childId, Side taker, int price, long size) {
+        claims().claim(childId, Claims.Kind.AIMED, taker, price, size);
+    }
+
+    /** The same for an order that cannot send its child yet, and may give the size up. */
+    public void hold(String owner, Side taker, int price, long size) {
+        claims().claim(owner, Claims.Kind.HELD, taker, price, size);
     }
 
     /** The owner's claims are for an order that waits, so they keep nothing from the orders that came before it. */
@@ -208,16 +213,22 @@ public final class OwnBook {
         return claims == null ? 0 : claims.yieldedTo(order, taker, price);
     }
 
-    /** The feed may not show this resting child, so as much size at its price may be other firms' after all. */
-    public void markUnshown(String owner, Own resting, long size) {
-        claims().markUnshown(owner, resting.side().opposite(), resting.price(), size);
+    /** From that time on the feed may not show this resting child, so as much size at its price may be other firms'. */
+    public void markUnshown(String owner, Own resting, long size, long fromMicros) {
+        claims().claim(owner, Claims.Kind.UNSHOWN, resting.side().opposite(), resting.price(), size);
+        arrives(owner, new Moment(fromMicros, Claims.NEVER));
     }
 
-    /** The owner meets the book between these times on the venue's clock. A feed that has passed them ends its claims. */
-    public void arrives(String owner, long fromMicros, long byMicros) {
+    /** The owner meets the book then. A feed that has passed that moment ends its claims. */
+    public void arrives(String owner, Moment when) {
         if (claims != null) {
-            claims.arrives(owner, fromMicros, byMicros);
+            claims.arrives(owner, when);
         }
+    }
+
+    /** Narrows the time of a taker's end, since it cannot have ended before it arrived. Call it before {@link #release}. */
+    public Moment afterArrival(String childId, Moment when) {
+        return claims == null ? when : when.notBefore(claims.earliestArrivalMicros(childId));
     }
 
     /** Ends the owner's claims, and returns whether any still stood. */
@@ -227,17 +238,17 @@ public final class OwnBook {
 
     /** There was then nothing left for a taker at this price or better, whatever the feed still shows. */
     public void markGone(Side taker, int price, Moment when) {
-        claims().markGone(taker, price, when);
+        claims().mark(Claims.Kind.ALL, taker, price, 0, when);
     }
 
     /** So much of a resting child then left the book. */
     public void markLeft(Own resting, long size, Moment when) {
-        claims().markLeft(resting.side().opposite(), resting.price(), size, when);
+        claims().mark(Claims.Kind.LEFT, resting.side().opposite(), resting.price(), size, when);
     }
 
     /** The desk then took so much. */
     public void markTaken(Side taker, int price, long size, Moment when) {
-        claims().markTaken(taker, price, size, when);
+        claims().mark(Claims.Kind.TAKEN, taker, price, size, when);
     }
 
     /** Drops the claims that the feed has caught up with. */
@@ -253,9 +264,9 @@ public final class OwnBook {
         return claims != null && claims.any(taker);
     }
 
-    /** If not, {@link #freeSizeAtMost} is {@link #freeSize}. */
+    /** If not, {@link #freeSizeAtMost} is {@link #freeSize} for a taker that has not fallen short here. */
     public boolean mayHaveDoubts(Side taker) {
-        return claims != null && claims.anyDoubtable(taker);
+        return claims != null && claims.anyInDoubt(taker);
     }
 
     /** What the claims leave of a level's size. */
@@ -268,20 +279,20 @@ public final class OwnBook {
         return unclaimed(taker, price, othersSize(taker.opposite(), price, displayed));
     }
 
-    /** The same if the orders that hold size there without a priority gave it up. It is 0 if none does. */
+    /** The same if the orders that hold size there gave it up. It is 0 if none does. */
     public long freeSizeOnceReleased(Side taker, int price, long displayed) {
         long held = claims == null ? 0 : claims.held(taker, price);
         return held == 0 ? 0 : unclaimed(taker, price, othersSize(taker.opposite(), price, displayed) + held);
     }
 
-    /** The same as {@link #freeSize}, with all the size that is in doubt for the asker. */
-    public long freeSizeAtMost(ClaimPriority asker, Side taker, int price, long displayed, VenueBooks feed) {
+    /** The same as {@link #freeSize}, with all the size that is in doubt. {@link Claims#unclaimedAtMost} explains the time. */
+ public long freeSizeAtMost(Side taker, int price, long displayed, long fellShortAtMicros) {
         if (claims == null) {
             return freeSize(taker, price, displayed);
         }
         OwnLevel level = restingAt(taker.opposite(), price);
         long others = displayed - (level == null ? 0 : level.total());
-        return Math.min(displayed, claims.unclaimedAtMost(asker, taker, price, others, feed.caughtUpMicros()));
+        return Math.min(displayed, claims.unclaimedAtMost(taker, price, others, fellShortAtMicros));
     }
 
     private Claims claims() {

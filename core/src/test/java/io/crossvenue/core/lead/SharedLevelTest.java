@@ -78,25 +78,15 @@ class SharedLevelTest {
         assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_000, 5_100, 5_100);
     }
 
-    @ParameterizedTest
-    @CsvSource({"true, 5000", "false, 7000"})
-    void sizeThatARestingOrderIsComingBackForIsInDoubt(boolean fillsWhereItIs, int price) {
+    @Test
+ void sizeThatARestingOrderIsComingBackForIsNotOnOffer() {
         shard.restOnA();
         shard.b.asks(7_000, 100);
         shard.b.asks(5_000, 100);
         shard.waitMillis(5);
         assertThat(shard.a.cancels).hasSize(1);
         long later = shard.submit(terms(Side.BUY, 100, 8_000, TimeInForce.GTC));
-        assertThat(pricesOf(later)).isEmpty();
-
-        if (fillsWhereItIs) {
-            shard.a.reports(ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
-        } else {
-            shard.a.reports(ChildState.CANCELLED, 0);
-        }
-        shard.waitMillis(5);
-
-        assertThat(pricesOf(later)).containsExactly(price);
+        assertThat(pricesOf(later)).containsExactly(7_000);
     }
 
     @ParameterizedTest
@@ -121,8 +111,8 @@ class SharedLevelTest {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 150);
         shard.b.asks(5_200, 1_000);
-        shard.buy(TimeInForce.IOC);
-        long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
+        buyInDoubt();
+ long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
         long third = shard.buy(TimeInForce.IOC);
         assertThat(pricesOf(second)).containsExactly(5_100);
         assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(50_00L);
@@ -140,7 +130,7 @@ class SharedLevelTest {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);
         shard.b.asks(5_200, 1_000);
-        long earlier = shard.buy(TimeInForce.IOC);
+        long earlier = buyInDoubt();
         long later = shard.buy(TimeInForce.IOC);
 
         shard.a.reports(ChildState.CANCELLED, 0);
@@ -182,15 +172,33 @@ class SharedLevelTest {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, shown);
         shard.b.asks(5_200, 100);
-        shard.buy(TimeInForce.IOC);
+        buyInDoubt();
         return shard.buy(TimeInForce.IOC);
+    }
+
+    /** Its child goes to A, whose feed then reaches a time at which the child may or may not have traded. */
+    private long buyInDoubt() {
+        long order = shard.buy(TimeInForce.IOC);
+        shard.a.feedCatchesUp();
+shard.waitMillis(1);
+return order;
+    }
+
+    @Test
+    void aCrowdGoesDownTheBookAtOnce() {
+        for (int price = 5_000; price <= 5_200; price += 100) {
+            (price == 5_100 ? shard.b : shard.a).asks(price, 100);
+        }
+
+        assertThat(Stream.generate(() -> shard.buy(TimeInForce.IOC)).limit(3).map(this::pricesOf))
+                .containsExactly(List.of(5_000), List.of(5_100), List.of(5_200));
     }
 
     @Test
     void claimedSizeThatIsNotTakenGoesToTheOrderThatWaited() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);
-        long first = shard.buy(TimeInForce.IOC);
+        long first = buyInDoubt();
         long second = shard.buy(TimeInForce.IOC);
 
         shard.cancel(first);
@@ -206,9 +214,10 @@ class SharedLevelTest {
     void itWaitsForTheEarlierOrdersSecondTryToo(long dearer) {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, dearer);
-        long first = shard.buy(TimeInForce.IOC);
+        long first = buyInDoubt();
         long second = shard.buy(TimeInForce.IOC);
         shard.a.reports(ChildState.REJECTED, 0);
+ shard.a.feedCatchesUp();
         shard.waitMillis(5);
         assertThat(pricesOf(first)).containsExactly(5_000, 5_000);
 
@@ -226,8 +235,10 @@ class SharedLevelTest {
         long older = shard.buy(TimeInForce.IOC);
         Terms terms = terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
         long later = shard.submit(on("A", terms));
+ shard.a.feedCatchesUp();
         shard.b.reports(ChildState.CANCELLED, 0);
         shard.a.reports(ChildState.REJECTED, 0);
+ shard.a.feedCatchesUp();
         shard.waitMillis(5);
 
         assertThat(pricesOf(older)).containsExactly(5_000, 5_100);
@@ -239,7 +250,7 @@ class SharedLevelTest {
     void ofTwoOrdersThatWaitedTheOlderGetsIt(int millis) {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 200);
-        long first = shard.buy(TimeInForce.IOC);
+        long first = buyInDoubt();
         long older = shard.buy(TimeInForce.IOC);
         shard.waitMillis(1);
         long newer = shard.buy(TimeInForce.IOC);
@@ -261,7 +272,8 @@ class SharedLevelTest {
         none.a.asks(5_000, 100);
         none.b.asks(5_100, 100);
         none.buy(TimeInForce.IOC);
-        long second = none.buy(TimeInForce.IOC);
+        none.a.feedCatchesUp();
+long second = none.buy(TimeInForce.IOC);
         none.waitMillis(120);
 
         none.a.asks(5_000, leftOnA);

@@ -1,5 +1,6 @@
 package io.crossvenue.core.market;
 
+import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.money.Sizes;
@@ -24,8 +25,6 @@ class ClaimsTest {
                 long size = random.nextInt(40);
                 long until = now + random.nextInt(10);
                 Moment when = new Moment(until, random.nextBoolean());
-                ClaimPriority turn =
-                        random.nextInt(4) == 0 ? null : new ClaimPriority(random.nextInt(3), now, random.nextBoolean());
                 switch (random.nextInt(9)) {
                     case 0 -> {
                         fast.release(owner);
@@ -34,9 +33,9 @@ class ClaimsTest {
                     case 1, 2 -> {
                         fast.release(owner);
                         plain.release(owner);
-                        fast.claim(owner, turn, side, price, Sizes.of(size));
-                        fast.arrives(owner, now + 2, until + 2);
-                        plain.add(new PlainClaims.Claim(owner, turn, side, price, size, now + 2, until + 2));
+                        fast.claim(owner, side, price, Sizes.of(size));
+                        fast.arrives(owner, new Moment(now + 2, until + 2));
+                        plain.add(new PlainClaims.Claim(owner, side, price, size, now + 2, until + 2));
                     }
                     case 3 -> {
                         fast.markGone(side, price, when);
@@ -48,25 +47,39 @@ class ClaimsTest {
                     }
                     case 5, 6 -> book.feed().caughtUp(now);
                     default -> {
-                        fast.claim(owner, turn, side, price, Sizes.of(size));
+                        fast.claim(owner, side, price, Sizes.of(size));
                         plain.add(
-                                new PlainClaims.Claim(owner, turn, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
+                                new PlainClaims.Claim(owner, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
                     }
                 }
                 fast.expireClaims(book.feed());
                 plain.caughtUp(book.feed().caughtUpMicros());
-                ClaimPriority asker = new ClaimPriority(random.nextInt(3), now - random.nextInt(10), false);
+                long fellShortAt = now + 3 - random.nextInt(10);
                 assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.any(side));
                 for (int level = 1; level <= 5; level++) {
                     assertThat(fast.unclaimed(side, level, 60_00))
                             .as("seed %d", seed)
                             .isEqualTo(Sizes.of(plain.unclaimed(null, side, level, 60)));
-                    assertThat(fast.freeSizeAtMost(asker, side, level, 60_00, book.feed()))
+                    assertThat(fast.freeSizeAtMost(side, level, 60_00, fellShortAt))
                             .as("seed %d", seed)
-                            .isEqualTo(Sizes.of(plain.unclaimed(asker, side, level, 60)));
+                            .isEqualTo(Sizes.of(plain.unclaimed(fellShortAt, side, level, 60)));
                 }
             }
         }
+    }
+
+    @Test
+    void heldSizeYieldsOnlyToEarlierOrders() {
+        OwnBook book = new OwnOrders().on("A");
+        for (long order = 2; order <= 5; order++) {
+            book.hold("o" + order, Side.BUY, 5, 1L << order);
+            book.yieldToEarlier("o" + order, order);
+        }
+        book.release("o4");
+
+        assertThat(LongStream.rangeClosed(1, 6).map(order -> book.yieldedTo(order, Side.BUY, 5)))
+                .containsExactly(44L, 40L, 32L, 32L, 0L, 0L);
+        assertThat(book.yieldedTo(1, Side.BUY, 6)).isZero();
     }
 
     @Test

@@ -14,14 +14,13 @@ final class PlainClaims {
 
     record Claim(
             String owner,
-            ClaimPriority turn,
             Side taker,
             int price,
             long size,
             long doubtedFromMicros,
             long untilMicros) {
         static Claim past(Side taker, int price, long size, Moment when) {
-            return new Claim("", null, taker, price, size, when.exact() ? Long.MAX_VALUE : 0, when.venueMicros());
+            return new Claim("", taker, price, size, when.exact() ? Long.MAX_VALUE : 0, when.venueMicros());
         }
     }
 
@@ -42,15 +41,11 @@ final class PlainClaims {
         return claims.stream().anyMatch(claim -> claim.taker == taker);
     }
 
-    /** What is left of a displayed level, without the claims that the asker doubts, if there is one. */
-    long unclaimed(ClaimPriority asker, Side taker, int price, long displayed) {
+    /** What is left of a displayed level. If a time is given, it includes what a taker that fell short then doubts. */
+ long unclaimed(Long fellShortAt, Side taker, int price, long displayed) {
         for (Claim claim : claims) {
             boolean covers = claim.size == ALL ? taker.cost(price) <= taker.cost(claim.price) : price == claim.price;
-            boolean doubted = asker != null
-                    && (caughtUpMicros >= claim.doubtedFromMicros
-                            || (claim.turn != null
-                                    && claim.turn.order() != asker.order()
-                                    && (claim.turn.number() < asker.number() || claim.turn.retry())));
+            boolean doubted = fellShortAt != null && (caughtUpMicros >= claim.doubtedFromMicros || (!claim.owner.isEmpty() && fellShortAt >= claim.doubtedFromMicros));
             if (claim.taker == taker && covers && !doubted && (displayed -= claim.size) <= 0) {
                 return 0;
             }

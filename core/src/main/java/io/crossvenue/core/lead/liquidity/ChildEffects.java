@@ -28,7 +28,7 @@ public final class ChildEffects {
             Own ours = Liquidity.ownChild(order, child);
             OwnBook book = bookOf(order, child);
             book.joinsQueue(ours, listed.side(ours.side()).sizeAt(ours.price()));
-            book.markUnshown(child.id(), ours, child.atRisk());
+            book.markUnshown(child.id(), ours, child.atRisk(), Long.MIN_VALUE);
         }
     }
 
@@ -36,7 +36,7 @@ public final class ChildEffects {
     public void sent(Order order, Child child) {
         if (!child.intent().resting()) {
             Gateway gateway = liquidity.gateway(child);
-            bookOf(order, child).arrives(child.id(), gateway.firstArrivalMicros(), gateway.usualLastArrivalMicros());
+            bookOf(order, child).arrives(child.id(), new Moment(gateway.firstArrivalMicros(), gateway.usualLastArrivalMicros()));
         }
     }
 
@@ -45,7 +45,7 @@ public final class ChildEffects {
         if (child.intent().resting()) {
             OwnBook book = bookOf(order, child);
             book.resize(Liquidity.ownChild(order, child), child.atRisk());
-            book.arrives(child.id(), when.venueMicros(), when.venueMicros());
+            book.arrives(child.id(), when);
             liquidity.restingSizes.acknowledged(order, child);
         }
     }
@@ -71,7 +71,7 @@ public final class ChildEffects {
     /** The feed may show that a resting child is smaller before its venue confirms that. */
     public void reducing(Order order, Child child, long toSize) {
         long less = child.intent().size() - toSize;
-        bookOf(order, child).markUnshown(shrinking(child), Liquidity.ownChild(order, child), less);
+        bookOf(order, child).markUnshown(shrinking(child), Liquidity.ownChild(order, child), less, liquidity.gateway(child).firstArrivalMicros());
     }
 
     public void reduced(Order order, Child before, Child after) {
@@ -84,19 +84,20 @@ public final class ChildEffects {
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
     public void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {
-            bookOf(order, child).markUnshown(leaving(child), Liquidity.ownChild(order, child), child.atRisk());
+            bookOf(order, child).markUnshown(leaving(child), Liquidity.ownChild(order, child), child.atRisk(), liquidity.gateway(child).firstArrivalMicros());
         }
     }
 
-    public void ended(Order order, Child child, Moment when) {
+    public void ended(Order order, Child child, Moment told) {
         Own ours = Liquidity.ownChild(order, child);
         OwnBook book = bookOf(order, child);
+        Moment when = ours.resting() ? told : book.afterArrival(child.id(), told);
         if (ours.resting()) {
             leftBook(book, ours, child, when);
         } else if (child.itemised() == child.filled()) {
             fillsKnown(order, child, when);
         } else {
-            book.arrives(child.id(), when.venueMicros(), when.venueMicros());
+            book.arrives(child.id(), when);
         }
         if (stoppedAtOwn(child)) {
             book.stoppedAtOwn(ours.side(), ours.price());

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.liquidity;
 
+import java.util.function.BiConsumer;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractState;
@@ -11,7 +12,6 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.market.OwnBook;
@@ -62,7 +62,6 @@ public final class Liquidity {
     /** The book that each of those is for, since a number passes to another book. */
     private @Nullable Book[] bookByNumber = new Book[0];
 
-    private long priorities;
 
     public Liquidity(
             Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
@@ -236,28 +235,6 @@ public final class Liquidity {
                 && gateway(book).expected();
     }
 
-    /** A priority behind every one so far. */
-    public ClaimPriority priority(Order order) {
-        return new ClaimPriority(order.number(), ++priorities, false);
-    }
-
-    /** The same for the order's next child on the book. It is a retry if the last one there failed, or is overdue. */
-    public ClaimPriority priorityOfChild(Order order, Book book) {
-        List<Child> children = order.children();
-        int last = children.size() - 1;
-        while (last >= 0 && !children.get(last).venue().equals(book.venue())) {
-            last--;
-        }
-        boolean retry = last >= 0
-                && switch (children.get(last).state()) {
-                    case REJECTED, LOST, ABANDONED -> true;
-                    case PENDING ->
-                        gateway(book).waitedNs(children.get(last).id())
-                                > 2 * gateway(book).timing().usualRoundTripNs();
-                    case WORKING, FILLED, CANCELLED -> false;
-                };
-        return new ClaimPriority(order.number(), ++priorities, retry);
-    }
 
     /** Whether the best price, even if it is the desk's own, may be within the limit. If not, the book has no offer. */
     public boolean showsWithinLimit(Book book, Terms terms) {
@@ -320,22 +297,21 @@ public final class Liquidity {
                 .boldestPrice(Outcome.YES.price(from, terms.outcome()), resting, size);
     }
 
-    /** Claims size that the owner is about to take. Orders with a later priority wait to see whether it really does. */
-    public void reserve(String owner, ClaimPriority priority, Order order, Offer taken) {
-        claim(owner, priority, order, taken);
+    /** Claims the size that a child is aimed at. Later orders go on to the next best, and do not wait for its outcome. */
+    public void reserveForChild(String childId, Order order, Offer leg) {
+        eachLevel(order, leg, (price, size) -> own(leg.book()).claim(childId, order.terms().yesSide(), price, size));
     }
 
     /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */
     public void holdWhileWaiting(String owner, Order order, Offer leg) {
-        claim(owner, null, order, leg);
+        eachLevel(order, leg, (price, size) -> own(leg.book()).hold(owner, order.terms().yesSide(), price, size));
     }
 
-    private void claim(String owner, @Nullable ClaimPriority priority, Order order, Offer taken) {
+    private void eachLevel(Order order, Offer taken, BiConsumer<Integer, Long> claim) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
             for (Level level : taken.levels()) {
-                int price = terms.outcome().price(level.price(), Outcome.YES);
-                own(taken.book()).claim(owner, priority, terms.yesSide(), price, level.size());
+                claim.accept(terms.outcome().price(level.price(), Outcome.YES), level.size());
             }
         }
     }

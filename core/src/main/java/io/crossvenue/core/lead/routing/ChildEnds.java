@@ -30,7 +30,6 @@ public final class ChildEnds {
     private final ReservedPrices reserved;
     private final SteppingAside aside;
     private final ChildEffects effects;
-    private final WaitingOrders queued;
     private final Time time;
 
     ChildEnds(
@@ -41,7 +40,6 @@ public final class ChildEnds {
             ReservedPrices reserved,
             SteppingAside aside,
             ChildEffects effects,
-            WaitingOrders queued,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -50,7 +48,6 @@ public final class ChildEnds {
         this.reserved = reserved;
         this.aside = aside;
         this.effects = effects;
-        this.queued = queued;
         this.time = time;
     }
 
@@ -60,9 +57,6 @@ public final class ChildEnds {
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order.key().contract(), child.venue());
-            if (child.state() == ChildState.CANCELLED) {
-                queued.childFellShort(order);
-            }
         }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
         if (ChildEffects.stoppedAtOwn(child)) {
@@ -102,8 +96,7 @@ public final class ChildEnds {
             work.misses.missed(child, cost, time.nowNs());
         }
         if (fellShort) {
-            // A later child may have overtaken this one, and left the size that it had claimed.
-            work.waiting.priority = null;
+            work.misses.fellShort(child.venue(), venueMicros);
         }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;

@@ -7,7 +7,6 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -312,7 +311,7 @@ public final class ChildRecalls {
             Taker taker = scheduler.taker(order, work, child.atRisk());
             Predicate<Book> usable = book ->
                     !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
-            List<Offer> offered = colleagues.choose(taker, usable, null).offers().stream()
+            List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
                     .map(offer -> offers.inAllRounds(taker, offer))
                     .toList();
             List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
@@ -320,12 +319,10 @@ public final class ChildRecalls {
                     && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
                 // Without a claim every standing order would come back for the same size.
-                // It is in doubt, since the child may fill before its cancel arrives.
                 long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
                 work.movingUntilNs = time.nowNs() + claimNs;
                 scheduler.later(order, work, claimNs);
-                ClaimPriority priority = liquidity.priority(order);
-                legs.forEach(leg -> liquidity.reserve(order.id(), priority, order, leg));
+                legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
             }

@@ -5,7 +5,6 @@ import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
@@ -86,24 +85,24 @@ public final class Colleagues {
     }
 
     /** The choice among all the books that {@link Offers#counts count}. */
-    Choice choose(Taker taker, @Nullable ClaimPriority doubting) {
-        return choose(taker, book -> offers.counts(taker, book), doubting);
+    Choice choose(Taker taker, boolean withDoubts) {
+        return choose(taker, book -> offers.counts(taker, book), withDoubts);
     }
 
     /**
      * The usable books' offers, each reaching behind as many of the desk's own orders as is worth it.
      *
-     * @param doubting if given, they include the size that is in doubt for an order with this priority
+     * @param withDoubts they include the size that is in doubt
      */
-    Choice choose(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
+    Choice choose(Taker taker, Predicate<Book> usable, boolean withDoubts) {
         Terms terms = taker.terms();
-        List<Offer> chosen = offers.inFront(taker, usable, doubting);
+        List<Offer> chosen = offers.inFront(taker, usable, withDoubts);
         Map<Book, Long> savings = new HashMap<>(0);
         for (Book book : liquidity.books(taker.contract(), terms)) {
             Offer all = liquidity.showsWithinLimit(book, terms)
                             && liquidity.own(book).meets(taker.side(), terms.yesLimit())
                             && usable.test(book)
-                    ? offers.behindOwn(taker, book, doubting)
+                    ? offers.behindOwn(taker, book, withDoubts)
                     : null;
             if (all == null || offers.inTheWay(taker, all).isEmpty()) {
                 continue;
@@ -146,7 +145,7 @@ public final class Colleagues {
 
     /** The part of a leg that no colleague hides. It is empty unless both that and the rest are large enough for a child. */
     private List<Offer> front(Taker taker, Offer leg) {
-        Offer front = offers.inFront(taker, leg.book(), null);
+        Offer front = offers.inFront(taker, leg.book(), false);
         return front != null
                         && leg.size() - front.size()
                                 >= Math.max(leg.rules().sizeStep(), leg.rules().minTakingSize())

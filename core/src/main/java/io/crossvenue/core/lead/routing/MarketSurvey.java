@@ -75,7 +75,7 @@ public final class MarketSurvey {
 
     /** What a new order with these terms could take. */
     public Colleagues.Choice choose(String contract, Terms terms) {
-        return colleagues.choose(Taker.arriving(contract, terms, proposals.atMicros(), time.nowNs()), null);
+        return colleagues.choose(Taker.arriving(contract, terms, proposals.atMicros(), time.nowNs()), false);
     }
 
     public Arrival arrival(Colleagues.Choice choice) {

@@ -17,7 +17,8 @@ final class Misses {
     private static final long NOTHING = Long.MIN_VALUE;
 
     private final Map<String, Miss> lastByVenue = new HashMap<>(0);
-    private long missedNs;
+    private final Map<String, Long> fellShortAtMicros = new HashMap<>(0);
+private long missedNs;
 
     /** Both prices are of YES, as costs, and stand for every better price too. */
     private record Miss(long cost, long heardAtMicros, long hiddenThrough) {}
@@ -28,6 +29,15 @@ final class Misses {
         boolean again = last != null && cost <= last.cost && taker.createdAtMicros() >= last.heardAtMicros;
         lastByVenue.put(taker.venue(), new Miss(cost, taker.endedAtMicros(), again ? Math.max(hidden, cost) : hidden));
         missedNs = nowNs;
+    }
+
+    /** A child found less than it came for, or nothing, at this time on its venue's clock. */
+    void fellShort(String venue, long venueMicros) {
+        fellShortAtMicros.put(venue, venueMicros);
+    }
+
+    long fellShortAtMicros(String venue) {
+        return fellShortAtMicros.getOrDefault(venue, NOTHING);
     }
 
     /** A fill at a dearer price says nothing for the one that was missed. */

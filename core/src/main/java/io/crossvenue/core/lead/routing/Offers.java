@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.money.Dollars;
@@ -63,7 +62,7 @@ final class Offers {
                         || (liquidity.expected(book) && liquidity.gateway(book).outOfMessages()))
                 && liquidity.showsWithinLimit(book, taker.terms())
                 && canWaitNs(taker, book) <= 0
-                && behindOwn(taker, book, null) != null;
+                && behindOwn(taker, book, false) != null;
         return taker.time().waitNs() > 0 && books(taker).stream().noneMatch(pressed);
     }
 
@@ -85,14 +84,14 @@ final class Offers {
     /**
      * The offers of the books that pass the test, each in front of the desk's own orders.
      *
-     * @param doubting if given, they include the size that is in doubt for an order with this priority
+     * @param withDoubts they include the size that is in doubt
      */
-    List<Offer> inFront(Taker taker, Predicate<Book> usable, @Nullable ClaimPriority doubting) {
+    List<Offer> inFront(Taker taker, Predicate<Book> usable, boolean withDoubts) {
         List<Offer> offers = new ArrayList<>();
         int ready = 0;
         for (Book book : books(taker)) {
             Offer offer = liquidity.showsWithinLimit(book, taker.terms()) && usable.test(book)
-                    ? inFront(taker, book, doubting)
+                    ? inFront(taker, book, withDoubts)
                     : null;
             if (offer != null) {
                 // A tie goes to the earlier offer, and is no reason to wait for a venue.
@@ -104,14 +103,14 @@ final class Offers {
 
     /** What a child can take on one book with none of the desk's orders stepping aside. */
     @Nullable
-    Offer inFront(Taker taker, Book book, @Nullable ClaimPriority doubting) {
-        return offer(taker, book, frontReach(taker, book), aheadOfOwn(taker, book, doubting));
+    Offer inFront(Taker taker, Book book, boolean withDoubts) {
+        return offer(taker, book, frontReach(taker, book), aheadOfOwn(taker, book, withDoubts));
     }
 
     /** The same as if none of the desk's own orders were in its way. */
     @Nullable
-    Offer behindOwn(Taker taker, Book book, @Nullable ClaimPriority doubting) {
-        return offer(taker, book, anyPrice(taker.side()), free(taker, book, doubting));
+    Offer behindOwn(Taker taker, Book book, boolean withDoubts) {
+        return offer(taker, book, anyPrice(taker.side()), free(taker, book, withDoubts));
     }
 
     /** The desk's resting children that a child for this offer would reach, the first level first. */
@@ -123,7 +122,7 @@ final class Offers {
             return levels;
         }
         long shown = book.side(taker.side().opposite()).sizeAt(price);
-        long ahead = aheadOfOwn(taker, book, null).of(price, shown);
+        long ahead = aheadOfOwn(taker, book, false).of(price, shown);
         boolean stopsShort = offer.sizeAt(Outcome.YES.price(price, taker.terms().outcome())) <= ahead;
         return stopsShort ? levels.subList(0, levels.size() - 1) : levels;
     }
@@ -132,9 +131,9 @@ final class Offers {
     Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
         return inTheWay(taker, offer).isEmpty()
-                ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, null))
+                ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
                 : offer.inAllRounds(
-                        taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, null));
+                        taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, false));
     }
 
     /** What the books whose feeds have just broken had for the order, if it has time to wait for them. It is all in doubt. */
@@ -159,7 +158,7 @@ final class Offers {
                         taker.terms(),
                         taker.size(),
                         anyPrice(side),
-                        free(taker, book, null))
+                        free(taker, book, false))
                 : null;
     }
 
@@ -176,9 +175,11 @@ final class Offers {
     boolean mayHaveDoubts(Taker taker) {
         for (Book book : books(taker)) {
             OwnBook ours = liquidity.own(book);
-            boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
+            ours.expireClaims(book.feed());
+ boolean overtaken = taker.fellShortAtMicros(book) > book.feed().caughtUpMicros();
+ boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
-                    || ((ours.mayHaveDoubts(taker.side()) || contested)
+                    || ((ours.mayHaveDoubts(taker.side()) || contested || overtaken)
                             && liquidity.showsWithinLimit(book, taker.terms()))) {
                 return true;
             }
@@ -192,7 +193,7 @@ final class Offers {
      */
     boolean hasSizeToAwait(Taker taker) {
         for (Book book : books(taker)) {
-            boolean awaited = liquidity.expected(book) && behindOwn(taker, book, null) != null;
+            boolean awaited = liquidity.expected(book) && behindOwn(taker, book, false) != null;
             boolean held = (liquidity.ready(book) || liquidity.expected(book)) && heldByOthers(taker, book);
             if (((awaited || held) && mayTake(taker, book)) || stale(taker, book) != null) {
                 return true;
@@ -223,7 +224,7 @@ final class Offers {
                 : Offer.of(book, liquidity.rules(book), taker.terms(), taker.size(), reach, free);
     }
 
-    private Offer.FreeSize free(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+    private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {
         Side side = taker.side();
         OwnBook ours = liquidity.own(book);
         ours.expireClaims(book.feed());
@@ -239,9 +240,7 @@ final class Offers {
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
             return Math.min(
                     shown,
-                    doubting == null
-                            ? ours.freeSize(side, price, withYielded)
-                            : ours.freeSizeAtMost(doubting, side, price, withYielded, book.feed()));
+                    withDoubts ? ours.freeSizeAtMost(side, price, withYielded, taker.fellShortAtMicros(book)) : ours.freeSize(side, price, withYielded));
         };
     }
 
@@ -249,13 +248,13 @@ final class Offers {
      * A claim lapses when its child should have arrived. If that child is only slow, it would push ours on to a colleague,
      * so as much as all the open takers want is in doubt until they have ended.
      */
-    private Offer.FreeSize aheadOfOwn(Taker taker, Book book, @Nullable ClaimPriority doubting) {
+    private Offer.FreeSize aheadOfOwn(Taker taker, Book book, boolean withDoubts) {
         OwnBook ours = liquidity.own(book);
-        Offer.FreeSize free = free(taker, book, doubting);
+        Offer.FreeSize free = free(taker, book, withDoubts);
         if (!ours.meets(taker.side(), anyPrice(taker.side()))) {
             return free;
         }
-        long contested = doubting == null ? ours.takingSize(taker.side()) : 0;
+        long contested = withDoubts ? 0 : ours.takingSize(taker.side());
         return (price, shown) -> ours.aheadOfOwn(taker.side(), price, shown, free.of(price, shown), contested);
     }
 

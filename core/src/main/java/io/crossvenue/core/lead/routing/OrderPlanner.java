@@ -5,7 +5,6 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
@@ -117,7 +116,7 @@ final class OrderPlanner {
                         && liquidity.books(order).stream()
                                 .allMatch(book -> scheduler.welcome(order, taker.work(), book))
                 ? surveyed
-                : colleagues.choose(taker, null);
+                : colleagues.choose(taker, false);
     }
 
     private ChildPlanner.Round round(Order order, Taker taker, List<Offer> sure) {
@@ -142,8 +141,7 @@ final class OrderPlanner {
         if (doubtNs(taker, List.of()) <= 0 || !offers.mayHaveDoubts(taker)) {
             return List.of();
         }
-        ClaimPriority priority = taker.work().waiting.priority;
-        List<Offer> atMost = new ArrayList<>(colleagues.choose(taker, priority).offers());
+        List<Offer> atMost = new ArrayList<>(colleagues.choose(taker, true).offers());
         atMost.addAll(offers.stale(taker));
         return atMost;
     }

@@ -99,7 +99,7 @@ public final class Routing implements Decisions.Decider {
                 events);
         planner = new OrderPlanner(
                 proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
-        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, queued, time);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -227,9 +227,6 @@ public final class Routing implements Decisions.Decider {
             }
             return List.of();
         }
-        if (work.waiting.priority == null) {
-            work.waiting.priority = liquidity.priority(order);
-        }
         return carryOut(order, work, planInTurn(order, work, size));
     }
 
@@ -291,7 +288,7 @@ public final class Routing implements Decisions.Decider {
     private void take(Order order, OrderWork work, Offer leg) {
         Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
         if (child != null) {
-            liquidity.reserve(child.id(), liquidity.priorityOfChild(order, leg.book()), order, leg);
+            liquidity.reserveForChild(child.id(), order, leg);
         }
     }
 

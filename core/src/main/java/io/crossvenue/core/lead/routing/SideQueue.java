@@ -80,9 +80,6 @@ final class SideQueue {
         return waiters.isEmpty();
     }
 
-    Stream<Order> orders() {
-        return waiters.values().stream().map(waiter -> waiter.order);
-    }
 
     /** Call it once the waits have claimed what they hold. */
     void join(Order order, List<PlanStep.Wait> waits) {

@@ -30,6 +30,11 @@ record Taker(
         return work.misses.hiddenThrough(book.venue(), nowNs);
     }
 
+    /** When its last child on the book found too little, on the venue's clock, or {@link Long#MIN_VALUE}. */
+    long fellShortAtMicros(Book book) {
+        return work.misses.fellShortAtMicros(book.venue());
+    }
+
     /** Its place among the orders that wait for a venue. */
     long number() {
         return order == null ? VenueQueues.NEWEST : order.number();

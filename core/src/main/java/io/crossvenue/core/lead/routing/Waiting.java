@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnOrders.Own;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +19,6 @@ final class Waiting {
     /** Those that took too long. It waits no more on their venues until their children have left after all. */
     final List<Way> inVain = new ArrayList<>(0);
 
-    /** It keeps its priority for as long as any of it waits. */
-    @Nullable
-    ClaimPriority priority;
 
     /** Since when each of its plans has asked to be looked at again soon. */
     long sinceNs = OrderWork.NEVER;

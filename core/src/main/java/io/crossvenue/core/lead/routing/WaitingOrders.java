@@ -67,13 +67,6 @@ final class WaitingOrders {
         return queue == null ? SideQueue.NOBODY : queue.firstBefore(taker, leg, served);
     }
 
-    /** Any child may have overtaken the one that fell short, so each order that waits doubts all the claims so far. */
-    void childFellShort(Order itsOrder) {
-        SideQueue queue = queues.get(ContractSide.of(itsOrder));
-        if (queue != null) {
-            queue.orders().forEach(order -> scheduler.workOf(order).waiting.priority = null);
-        }
-    }
 
     /** The order has given up what it held, and is about to be planned. It keeps its places in the lines meanwhile. */
     void lifted(Order order) {

@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.market.ClaimPriority;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
@@ -112,9 +111,6 @@ final class Waits {
         } else if (waiting.doubtsSinceNs == OrderWork.NEVER) {
             waiting.doubtsSinceNs = time.nowNs();
         }
-        if (watched.isEmpty() && waiting.blocked.isEmpty()) {
-            waiting.priority = null;
-        }
         // Colleagues who rested again while the order still wants the size behind them would have to step aside twice.
         openCleared(
                 order,
@@ -132,8 +128,7 @@ final class Waits {
         }
         switch (wait.reason()) {
             case CHEAPER_SIZE_IN_DOUBT -> {
-                ClaimPriority priority = Objects.requireNonNull(work.waiting.priority);
-                wait.held().forEach(leg -> liquidity.reserve(owner(order), priority, order, leg));
+                wait.held().forEach(leg -> liquidity.holdWhileWaiting(owner(order), order, leg));
             }
             case VENUE_BUSY -> {
                 liquidity.holdWhileWaiting(owner(order), order, wait.held().get(0));
