@@ -286,7 +286,7 @@ public final class OwnBook {
     }
 
     /** The same as {@link #freeSize}, with all the size that is in doubt. {@link Claims#unclaimedAtMost} explains the time. */
- public long freeSizeAtMost(Side taker, int price, long displayed, long fellShortAtMicros) {
+    public long freeSizeAtMost(Side taker, int price, long displayed, long fellShortAtMicros) {
         if (claims == null) {
             return freeSize(taker, price, displayed);
         }

@@ -79,7 +79,7 @@ class SharedLevelTest {
     }
 
     @Test
- void sizeThatARestingOrderIsComingBackForIsNotOnOffer() {
+    void sizeThatARestingOrderIsComingBackForIsNotOnOffer() {
         shard.restOnA();
         shard.b.asks(7_000, 100);
         shard.b.asks(5_000, 100);
@@ -112,7 +112,7 @@ class SharedLevelTest {
         shard.b.asks(5_100, 150);
         shard.b.asks(5_200, 1_000);
         buyInDoubt();
- long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
+        long second = shard.submit(terms(Side.BUY, 150, 5_200, TimeInForce.IOC));
         long third = shard.buy(TimeInForce.IOC);
         assertThat(pricesOf(second)).containsExactly(5_100);
         assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(50_00L);
@@ -180,8 +180,8 @@ class SharedLevelTest {
     private long buyInDoubt() {
         long order = shard.buy(TimeInForce.IOC);
         shard.a.feedCatchesUp();
-shard.waitMillis(1);
-return order;
+        shard.waitMillis(1);
+        return order;
     }
 
     @Test
@@ -217,7 +217,7 @@ return order;
         long first = buyInDoubt();
         long second = shard.buy(TimeInForce.IOC);
         shard.a.reports(ChildState.REJECTED, 0);
- shard.a.feedCatchesUp();
+        shard.a.feedCatchesUp();
         shard.waitMillis(5);
         assertThat(pricesOf(first)).containsExactly(5_000, 5_000);
 
@@ -235,10 +235,10 @@ return order;
         long older = shard.buy(TimeInForce.IOC);
         Terms terms = terms(Side.BUY, 100, 5_200, TimeInForce.IOC);
         long later = shard.submit(on("A", terms));
- shard.a.feedCatchesUp();
+        shard.a.feedCatchesUp();
         shard.b.reports(ChildState.CANCELLED, 0);
         shard.a.reports(ChildState.REJECTED, 0);
- shard.a.feedCatchesUp();
+        shard.a.feedCatchesUp();
         shard.waitMillis(5);
 
         assertThat(pricesOf(older)).containsExactly(5_000, 5_100);
@@ -273,7 +273,7 @@ return order;
         none.b.asks(5_100, 100);
         none.buy(TimeInForce.IOC);
         none.a.feedCatchesUp();
-long second = none.buy(TimeInForce.IOC);
+        long second = none.buy(TimeInForce.IOC);
         none.waitMillis(120);
 
         none.a.asks(5_000, leftOnA);

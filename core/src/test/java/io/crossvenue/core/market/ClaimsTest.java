@@ -1,6 +1,5 @@
 package io.crossvenue.core.market;
 
-import java.util.stream.LongStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.money.Sizes;
@@ -8,6 +7,7 @@ import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.util.Random;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class ClaimsTest {
@@ -48,8 +48,7 @@ class ClaimsTest {
                     case 5, 6 -> book.feed().caughtUp(now);
                     default -> {
                         fast.claim(owner, side, price, Sizes.of(size));
-                        plain.add(
-                                new PlainClaims.Claim(owner, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
+                        plain.add(new PlainClaims.Claim(owner, side, price, size, Long.MAX_VALUE, Long.MAX_VALUE));
                     }
                 }
                 fast.expireClaims(book.feed());

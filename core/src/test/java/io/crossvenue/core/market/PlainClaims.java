@@ -12,13 +12,7 @@ final class PlainClaims {
     private final List<Claim> claims = new ArrayList<>();
     private long caughtUpMicros;
 
-    record Claim(
-            String owner,
-            Side taker,
-            int price,
-            long size,
-            long doubtedFromMicros,
-            long untilMicros) {
+    record Claim(String owner, Side taker, int price, long size, long doubtedFromMicros, long untilMicros) {
         static Claim past(Side taker, int price, long size, Moment when) {
             return new Claim("", taker, price, size, when.exact() ? Long.MAX_VALUE : 0, when.venueMicros());
         }
@@ -42,10 +36,12 @@ final class PlainClaims {
     }
 
     /** What is left of a displayed level. If a time is given, it includes what a taker that fell short then doubts. */
- long unclaimed(Long fellShortAt, Side taker, int price, long displayed) {
+    long unclaimed(Long fellShortAt, Side taker, int price, long displayed) {
         for (Claim claim : claims) {
             boolean covers = claim.size == ALL ? taker.cost(price) <= taker.cost(claim.price) : price == claim.price;
-            boolean doubted = fellShortAt != null && (caughtUpMicros >= claim.doubtedFromMicros || (!claim.owner.isEmpty() && fellShortAt >= claim.doubtedFromMicros));
+            boolean doubted = fellShortAt != null
+                    && (caughtUpMicros >= claim.doubtedFromMicros
+                            || (!claim.owner.isEmpty() && fellShortAt >= claim.doubtedFromMicros));
             if (claim.taker == taker && covers && !doubted && (displayed -= claim.size) <= 0) {
                 return 0;
             }

@@ -18,6 +18,7 @@ final class Line {
     static final long UNKNOWN = Long.MIN_VALUE;
 
     private static final long FIRST_ROUND_MICROS = 100_000;
+    private static final long WORK_FOR_MICROS = 5_000_000;
 
     Kind kind = Kind.SUBMIT;
     long t;
@@ -65,6 +66,9 @@ final class Line {
     long tradedValue;
     /** For a submit, the time that its trader gave it to work. */
     long workFor = NEVER;
+
+    /** For a submit, how much more a contract it may pay to save time. */
+    long payForSpeed;
     /** When a report's request began, or when a submit or a child left. */
     long began = NEVER;
 
@@ -90,6 +94,11 @@ final class Line {
     long tradesUntil() {
         long until = expireAt == 0 ? Spans.FOR_EVER : expireAt;
         return workFor > 0 ? Math.min(until, ackedAt + Math.max(workFor, FIRST_ROUND_MICROS)) : until;
+    }
+
+    /** For an immediate submit, how long it sends children, whether or not its trader gave a time. */
+    long worksFor() {
+        return workFor == NEVER ? WORK_FOR_MICROS : workFor;
     }
 
     boolean mayUse(String venue) {
@@ -142,7 +151,8 @@ final class Line {
             value,
             tradedFee,
             tradedValue,
-            workFor
+            workFor,
+            payForSpeed
         }) {
             out.writeLong(number);
         }
@@ -181,6 +191,7 @@ final class Line {
         line.tradedFee = in.readLong();
         line.tradedValue = in.readLong();
         line.workFor = in.readLong();
+        line.payForSpeed = in.readLong();
         return line;
     }
 

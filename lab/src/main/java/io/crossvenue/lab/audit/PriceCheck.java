@@ -1,18 +1,16 @@
 package io.crossvenue.lab.audit;
 
+import io.crossvenue.lab.audit.BestPrices.Side;
+import io.crossvenue.lab.audit.BestPrices.Standing;
 import io.crossvenue.lab.audit.Parent.Child;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Checks that no immediate order paid more, or filled less, while a better price stood on a venue that it never tried.
- * That price must have stood from before the order until its end, so no move of the market explains the choice. The
- * venues record best prices for the busiest contracts only.
+ * That price must have stood from before the order until its end, so no move of the market explains the choice. Each of the
+ * order's dearer children is judged by what was on offer when it left.
  */
 final class PriceCheck {
     /** How much longer than its feed's lag a price must have stood before the submit. */
@@ -26,50 +24,37 @@ final class PriceCheck {
     private final RunFacts run;
     private final Violations violations;
     private final PriceExcuses excuses;
-    /** By the end of the time that each stood. */
-    private final Map<Side, NavigableMap<Long, Standing>> bestPrices = new HashMap<>();
+    private final BestPrices prices = new BestPrices();
 
     private final List<Miss> doubtful = new ArrayList<>();
 
-    record Side(String venue, String contract, boolean bid) {}
-
-    /** Its fees are for each contract: of a large fill, and of the small one that is rounded worst. */
-    record Standing(long from, long price, long size, long fee, long worstFee) {
-        Standing withSize(long other) {
-            return new Standing(from, price, other, fee, worstFee);
-        }
-
-        long withinLimit(Line submit) {
-            return submit.buy ? submit.price - price : price - submit.price;
+    /** A price that stood on a venue which the order never tried. */
+    record Miss(Parent parent, Line submit, Side side, Standing best, long from, long until) {
+        /** How long the venue's feed may take to show a change. */
+        long feedMicros() {
+            return submit.t - from;
         }
     }
 
-    record Miss(Parent parent, Line submit, Side side, Standing best, long from, long until) {}
+    private record Choice(Line fill, long sentAt) {}
 
     PriceCheck(RunFacts run, Violations violations) {
         this.run = run;
         this.violations = violations;
-        excuses = new PriceExcuses(run, bestPrices::containsKey);
+        excuses = new PriceExcuses(run, prices);
     }
 
     /** Call it for every best price before the first order. */
     void read(String venue, LineFields best) {
-        Side side = new Side(venue, best.text("contract"), best.text("side").equals("buy"));
-        bestPrices
-                .computeIfAbsent(side, first -> new TreeMap<>())
-                .putIfAbsent(
-                        best.whole("t", 0),
-                        new Standing(
-                                best.whole("from", 0),
-                                best.money("price"),
-                                best.size("size", 1),
-                                best.money("fee"),
-                                best.money("worstFee")));
+        prices.read(venue, best);
     }
 
     void add(Parent parent) {
+        if (!run.outages.complete()) {
+            return;
+        }
         Line submit = parent.submit;
-        parent.children.forEach(child -> excuses.add(child, submit == null ? child.order.t : submit.t));
+        excuses.add(parent);
         Line ending = parent.ending();
         if (submit == null || ending == null || !submit.ioc || !couldChoose(parent, submit, ending.t)) {
             return;
@@ -78,13 +63,16 @@ final class PriceCheck {
             Side side = new Side(venue, submit.contract, !submit.buy);
             VenueFacts facts = run.venue(venue);
             long from = submit.t - facts.feedLagMicros() - SEEN_WITHIN_MICROS - run.outages.jitterMicros();
-            Standing best = standing(side, from, ending.t);
+            Standing best = prices.standing(side, from, ending.t);
             if (best != null
                     && submit.mayUse(venue)
                     && !parent.venues().contains(venue)
                     && !facts.unsteady.meets(from, ending.t)
-                    && loss(parent, submit, facts, best) >= LOSS_MIN_MICROS) {
-                doubtful.add(new Miss(parent, submit, side, best, from, ending.t));
+                    && best.withinLimit(submit) >= best.worstFee()) {
+                Miss miss = new Miss(parent, submit, side, best, from, ending.t);
+                if (endedShort(miss) || paidMore(miss, t -> best.size())) {
+                    doubtful.add(miss);
+                }
             }
         }
     }
@@ -92,17 +80,15 @@ final class PriceCheck {
     /** Call it once every order has been added. */
     void check() {
         for (Miss miss : doubtful) {
-            long explained = excuses.explainedSize(miss);
-            Standing left = miss.best.withSize(Math.max(0, miss.best.size - explained));
-            long loss = loss(miss.parent, miss.submit, run.venue(miss.side.venue), left);
-            if (loss >= LOSS_MIN_MICROS && !excuses.behindOwn(miss)) {
+            if ((endedShort(miss) && excuses.onOfferAtItsEnd(miss) > 0)
+                    || paidMore(miss, t -> excuses.onOfferAt(miss, t))) {
                 violations.add(
                         "price-passed-over",
                         miss.parent.id + " filled " + Line.contracts(miss.parent.filled()) + " of "
                                 + Line.contracts(miss.submit.size) + " by t="
-                                + miss.until + ", and passed over " + Line.contracts(left.size) + " at "
-                                + Line.dollars(left.price)
-                                + " on " + miss.side.venue);
+                                + miss.until + ", and passed over some of " + Line.contracts(miss.best.size()) + " at "
+                                + Line.dollars(miss.best.price())
+                                + " on " + miss.side.venue());
             }
         }
     }
@@ -116,74 +102,58 @@ final class PriceCheck {
                 && run.outages.faultless(submit, life) == life.length();
     }
 
-    /** The price that was best all through this time, with its least size. */
-    private @Nullable Standing standing(Side side, long from, long until) {
-        Standing all = null;
-        long reached = from;
-        for (Map.Entry<Long, Standing> each : bestPrices
-                .getOrDefault(side, new TreeMap<>())
-                .tailMap(from, false)
-                .entrySet()) {
-            Standing part = each.getValue();
-            if (part.from > reached || (all != null && part.price != all.price)) {
-                return null;
-            }
-            all = all == null ? part : all.withSize(Math.min(all.size, part.size));
-            reached = each.getKey();
-            if (reached >= until) {
-                return all;
-            }
-        }
-        return null;
+    /** A contract that the order left unfilled is a loss, even at its very limit. */
+    private boolean endedShort(Miss miss) {
+        return choices(miss).stream().mapToLong(choice -> choice.fill.size).sum() < miss.submit.size;
     }
 
-    /** What the order would have gained by taking it. A contract that it left unfilled is a loss, even at its very limit. */
-    private long loss(Parent parent, Line submit, VenueFacts venue, Standing best) {
-        long withinLimit = best.withinLimit(submit);
-        if (best.size == 0 || withinLimit < best.worstFee) {
-            return 0;
-        }
-        List<Line> fills = choices(parent, submit, new TiedSize(run, parent, submit, venue));
-        if (fills.stream().mapToLong(fill -> fill.size).sum() < submit.size) {
-            return LOSS_MIN_MICROS;
-        }
+    /**
+     * Whether taking the price would have saved more than the order may pay for speed.
+     *
+     * @param onOffer how much of it the order could have had at a given time
+     */
+    private boolean paidMore(Miss miss, LongUnaryOperator onOffer) {
+        Line submit = miss.submit;
+        long surplusEach = miss.best.withinLimit(submit) - miss.best.fee() - submit.payForSpeed;
         long loss = 0;
-        long left = best.size;
-        for (Line fill : fills) {
-            long size = Math.min(left, fill.size);
-            long gain = Line.times(withinLimit - best.fee - submit.surplus(fill) * Line.CONTRACT / fill.size, size)
-                    - ROUNDING_MICROS;
+        long used = 0;
+        for (Choice choice : choices(miss)) {
+            long gainEach = surplusEach - submit.surplus(choice.fill) * Line.CONTRACT / choice.fill.size;
+            long size = gainEach > 0 ? Math.min(onOffer.applyAsLong(choice.sentAt) - used, choice.fill.size) : 0;
+            long gain = Line.times(gainEach, size) - ROUNDING_MICROS;
             if (gain > 0) {
                 loss += gain;
-                left -= size;
+                used += size;
             }
         }
-        return loss;
+        return loss >= LOSS_MIN_MICROS;
     }
 
     /** The order's fills. Size that was tied up counts as filled at the price that it was sent for, whatever came of it later. */
-    private List<Line> choices(Parent parent, Line submit, TiedSize tied) {
-        List<Line> fills = new ArrayList<>();
-        tied.children(parent.filled() < submit.size).forEach(child -> fills.add(unfilledPart(child)));
-        long tiedSize = fills.stream().mapToLong(fill -> fill.size).sum();
-        for (Child child : parent.children) {
+    private List<Choice> choices(Miss miss) {
+        TiedSize tied = new TiedSize(run, miss.parent, miss.submit, run.venue(miss.side.venue()));
+        List<Choice> choices = new ArrayList<>();
+        tied.children(miss.parent.filled() < miss.submit.size)
+                .forEach(child -> choices.add(new Choice(unfilledPart(child), child.sentAt())));
+        long tiedSize = choices.stream().mapToLong(choice -> choice.fill.size).sum();
+        for (Child child : miss.parent.children) {
             if (tied.sentTooLate(child) && child.filled <= tiedSize) {
                 tiedSize -= child.filled;
             } else {
-                fills.addAll(child.fills);
+                child.fills.forEach(fill -> choices.add(new Choice(fill, child.sentAt())));
             }
         }
-        return fills;
+        return choices;
     }
 
     /** As if it had filled. The fee is known only if the child's price was its venue's best. */
     private Line unfilledPart(Child child) {
         Line order = child.order;
-        Standing best = standing(new Side(order.venue, order.contract, !order.buy), order.t, order.t);
+        Standing best = prices.standing(new Side(order.venue, order.contract, !order.buy), order.t, order.t);
         Line fill = new Line();
         fill.price = order.price;
         fill.size = child.size - child.filled;
-        fill.fee = best != null && best.price == order.price ? Line.times(best.fee, fill.size) : 0;
+        fill.fee = best != null && best.price() == order.price ? Line.times(best.fee(), fill.size) : 0;
         return fill;
     }
 }

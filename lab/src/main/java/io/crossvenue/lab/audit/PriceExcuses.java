@@ -1,119 +1,128 @@
 package io.crossvenue.lab.audit;
 
+import io.crossvenue.lab.audit.BestPrices.Side;
 import io.crossvenue.lab.audit.Parent.Child;
 import io.crossvenue.lab.audit.PriceCheck.Miss;
-import io.crossvenue.lab.audit.PriceCheck.Side;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
-/** What the desk's own children did to the books, and how much of a price that was passed over they explain. */
+/** How much of a price that an order passed over was not on offer to it, because of the desk's other orders. */
 final class PriceExcuses {
-    /** How long the desk's resting child may seem to be there after its end, if the report is late. */
-    private static final long OWN_LINGERS_MICROS = 5_000_000;
+    /** How long a router may take to hear of a child's end, if the report is late. */
+    static final long LATE_REPORT_MICROS = 5_000_000;
 
     /** How long an order may keep size for a child that it has yet to send. */
     private static final long CLAIM_MICROS = 2_000_000;
 
+    /** An order that waits for held size ends this long before its time is up, and its trader may hear as much later. */
+    private static final long LAST_LOOK_MICROS = 100_000;
+
     private final RunFacts run;
-    /** Whether the venue records that side's best price. */
-    private final Predicate<Side> recorded;
-
-    private final Map<Side, Map<Long, Spans>> ownByPrice = new HashMap<>();
+    private final BestPrices prices;
+    private final OwnOffers own;
+    private final HeldSize held;
     private final Map<Side, NavigableMap<Long, List<Take>>> taken = new HashMap<>();
-    /** The desk's takers that found less than they came for, by when they ended. */
-    private final Map<Side, NavigableMap<Long, List<Shortfall>>> shortfalls = new HashMap<>();
 
-    /** Those and the ones that were rejected or lost, by when word of that left their venue. */
-    private final Map<Side, NavigableMap<Long, List<Shortfall>>> failures = new HashMap<>();
-
-    /** When the desk's resting children were cancelled. */
-    private final Map<Side, NavigableMap<Long, List<Child>>> cancelled = new HashMap<>();
+    /** The desk's takers that fell short, or were rejected or lost, by when word of that left their venue. */
+    private final Map<Side, NavigableMap<Long, List<Failure>>> failures = new HashMap<>();
 
     private record Take(long submittedAt, long sentAt, long size) {}
 
-    private record Shortfall(long submittedAt, long readAt, long endedAt, long price, long size) {
-        boolean reaches(Miss miss) {
-            return miss.side().bid()
-                    ? price <= miss.best().price()
-                    : price >= miss.best().price();
-        }
-    }
+    private record Failure(long submittedAt, long sentAt, long price, long size) {}
 
-    PriceExcuses(RunFacts run, Predicate<Side> recorded) {
+    PriceExcuses(RunFacts run, BestPrices prices) {
         this.run = run;
-        this.recorded = recorded;
+        this.prices = prices;
+        own = new OwnOffers(run, prices);
+        held = new HeldSize(run, prices);
     }
 
-    void add(Child child, long submittedAt) {
-        Side own = new Side(child.order.venue, child.order.contract, child.order.buy);
-        if (!child.order.ioc && recorded.test(own)) {
-            ownByPrice
-                    .computeIfAbsent(own, first -> new HashMap<>())
-                    .computeIfAbsent(child.order.price, first -> new Spans())
-                    .add(child.order.t, child.done == null ? Spans.FOR_EVER : child.done.t + OWN_LINGERS_MICROS);
+    void add(Parent parent) {
+        Line submit = parent.submit;
+        for (Child child : parent.children) {
+            own.add(parent, child);
+            addTaker(child, submit == null ? child.order.t : submit.t);
         }
-        Side opposite = new Side(own.venue(), own.contract(), !own.bid());
+        if (submit != null) {
+            held.add(parent, submit);
+        }
+    }
+
+    private void addTaker(Child child, long submittedAt) {
+        Side opposite = new Side(child.order.venue, child.order.contract, !child.order.buy);
+        if (!prices.recorded(opposite)) {
+            return;
+        }
         Line done = child.done;
-        boolean wasCancelled = done != null && done.status.equals("cancelled");
-        if (done != null && wasCancelled && !child.order.ioc && recorded.test(own)) {
-            file(cancelled, own, done.t, child);
-        } else if (done != null && child.order.ioc && child.filled < child.size && recorded.test(opposite)) {
-            Shortfall shortfall =
-                    new Shortfall(submittedAt, child.order.t, done.t, child.order.price, child.size - child.filled);
+        if (done != null && child.order.ioc && child.filled < child.size) {
             long toldAt = child.answeredAt == Long.MAX_VALUE ? done.t : Math.max(done.t, child.answeredAt);
-            file(failures, opposite, toldAt, shortfall);
-            if (wasCancelled) {
-                file(shortfalls, opposite, done.t, shortfall);
-            }
+            file(
+                    failures,
+                    opposite,
+                    toldAt,
+                    new Failure(submittedAt, child.sentAt(), child.order.price, child.size - child.filled));
         }
         for (Line fill : child.fills) {
-            if (recorded.test(opposite) && fill.t <= child.arrivedAt()) {
+            if (fill.t <= child.arrivedAt()) {
                 file(taken, opposite, fill.t, new Take(submittedAt, child.sentAt(), fill.size));
             }
         }
     }
 
-    /** Call it once every child has been added. */
-    long explainedSize(Miss miss) {
-        return takenByOthers(miss) + snatchedFromEarlierOrders(miss) + betteredAfterAWait(miss);
+    /** What was on offer when the order sent a dearer child. Call it once every order has been added. */
+    long onOfferAt(Miss miss, long t) {
+        long claimed = Math.max(aimedAt(miss, t, t), betteredAfterAWait(miss, t));
+        return own.sizeInFront(miss)
+                - takenMeanwhile(miss)
+                - claimed
+                - Math.max(takenAfterwards(miss, t), held.at(miss, t) + outAndTaken(miss, t));
     }
 
-    boolean behindOwn(Miss miss) {
-        return ownByPrice.getOrDefault(miss.side(), Map.of()).entrySet().stream()
-                .anyMatch(own -> (miss.side().bid()
-                                ? own.getKey() >= miss.best().price()
-                                : own.getKey() <= miss.best().price())
-                        && own.getValue().meets(miss.from(), miss.until()));
+    /** The same when it ended short. An order with nothing else to take must wait for held size while it has time. */
+    long onOfferAtItsEnd(Miss miss) {
+        long t = miss.until();
+        long decidedFrom = Math.max(miss.submit().t, t - LAST_LOOK_MICROS - run.outages.jitterMicros());
+        boolean outOfTime = t >= miss.submit().t + miss.submit().worksFor() - LAST_LOOK_MICROS;
+        long stillHeld = outOfTime ? held.at(miss, t - run.outages.jitterMicros()) + outAndTaken(miss, t) : 0;
+        return own.sizeInFront(miss)
+                - takenMeanwhile(miss)
+                - aimedAt(miss, decidedFrom, t)
+                - Math.max(takenAfterwards(miss, t), stillHeld);
     }
 
-    /**
-     * If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. And what another
-     * order took just afterwards was that order's to take, if it came earlier or its child left when this one could want nothing.
-     */
-    private long takenByOthers(Miss miss) {
-        long choseAt = dearerSentAt(miss).min().orElse(miss.until());
-        return Stream.concat(
-                        within(taken, miss.side(), miss.from(), miss.until()),
-                        within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                                .filter(take -> take.submittedAt < miss.submit().ackedAt
-                                        || (take.sentAt <= choseAt && wasAllOut(miss, take.sentAt))))
+    /** If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. */
+    private long takenMeanwhile(Miss miss) {
+        return within(taken, miss.side(), miss.from(), miss.until())
                 .mapToLong(Take::size)
                 .sum();
     }
 
-    /** When the order sent each child that paid more than the price passed over. */
-    private static LongStream dearerSentAt(Miss miss) {
-        return miss.parent().children.stream()
-                .filter(child -> child.fills.stream().anyMatch(fill -> dearer(fill, miss)))
-                .mapToLong(Child::sentAt);
+    private long takenAfterwards(Miss miss, long t) {
+        return takesAfterwards(miss, t).mapToLong(Take::size).sum();
+    }
+
+    /** The part of that which was no longer held, since its child had left. */
+    private long outAndTaken(Miss miss, long t) {
+        return takesAfterwards(miss, t)
+                .filter(take -> take.sentAt <= t)
+                .mapToLong(Take::size)
+                .sum();
+    }
+
+    private Stream<Take> takesAfterwards(Miss miss, long t) {
+        return within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
+                .filter(take -> cameFirst(miss, t, take.submittedAt, take.sentAt));
+    }
+
+    /** Size is another order's if that came earlier, or if its child left when this order could want nothing. */
+    private boolean cameFirst(Miss miss, long t, long submittedAt, long sentAt) {
+        return submittedAt < miss.submit().ackedAt || (sentAt <= t && wasAllOut(miss, sentAt));
     }
 
     /** Whether all of the order's size had filled or was with children whose ends it need not have heard. */
@@ -129,40 +138,39 @@ final class PriceExcuses {
         return child.done != null && child.done.t + run.venue(child.order.venue).answerMicros() < t;
     }
 
-    /** An earlier order's child was on its way to the size, and missed it only because a later order's got there first. */
-    private long snatchedFromEarlierOrders(Miss miss) {
-        return within(shortfalls, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
-                .filter(child -> child.submittedAt < miss.submit().ackedAt
-                        && child.readAt < miss.until()
-                        && child.endedAt - child.readAt
-                                <= run.venue(miss.side().venue()).answerMicros()
-                        && child.reaches(miss))
-                .mapToLong(child -> Math.min(
-                        child.size,
-                        within(taken, miss.side(), miss.until(), child.endedAt + 1)
-                                .filter(take -> take.submittedAt >= miss.submit().ackedAt)
-                                .mapToLong(Take::size)
-                                .sum()))
-                .max()
-                .orElse(0);
+    /** What other children had claimed during this time, and then did not get. A claim lapses once the feed has passed its child's arrival. */
+    private long aimedAt(Miss miss, long from, long t) {
+        long lastsMicros =
+                miss.feedMicros() + 2 * run.venue(miss.side().venue()).roundTripMicros();
+        return failing(miss, from - run.venue(miss.side().venue()).roundTripMicros(), t)
+                .filter(child ->
+                        child.sentAt > from - lastsMicros && cameFirst(miss, t, child.submittedAt, child.sentAt))
+                .mapToLong(Failure::size)
+                .sum();
     }
 
-    /** A share waited for that book, and then found a price that was at least as good. */
-    private long betteredAfterAWait(Miss miss) {
-        long colleagueLeftAt = within(cancelled, miss.side(), miss.submit().t, miss.until())
-                .filter(own -> own.order.t < miss.submit().t
-                        && (miss.side().bid()
-                                ? own.order.price >= miss.submit().price
-                                : own.order.price <= miss.submit().price))
-                .mapToLong(own -> Objects.requireNonNull(own.done).t)
-                .min()
-                .orElse(Long.MAX_VALUE);
-        long lastDearerAt = dearerSentAt(miss).max().orElse(miss.submit().t);
-        long aimedAt = within(failures, miss.side(), lastDearerAt, miss.until() + OWN_LINGERS_MICROS)
-                .filter(child -> child.readAt < lastDearerAt && child.reaches(miss))
-                .mapToLong(Shortfall::size)
-                .sum();
-        return Math.max(betteredAfter(miss, colleagueLeftAt), Math.min(aimedAt, betteredAfter(miss, lastDearerAt)));
+    /** The children that were out for the price during this time, and that did not fill. */
+    private Stream<Failure> failing(Miss miss, long from, long until) {
+        return within(failures, miss.side(), from, miss.until() + LATE_REPORT_MICROS)
+                .filter(child -> child.sentAt <= until
+                        && miss.side().reaches(child.price, miss.best().price()));
+    }
+
+    /** A share waited for that book, and then did at least as well. It waited for a colleague, a child or a silent venue. */
+    private long betteredAfterAWait(Miss miss, long t) {
+        long lastDearerAt = dearerSentAt(miss).max().orElse(t);
+        long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1)
+                ? Long.MAX_VALUE
+                : failing(miss, lastDearerAt, t).mapToLong(Failure::size).sum();
+        return Math.max(
+                betteredAfter(miss, own.firstLeftAt(miss)), Math.min(awaited, betteredAfter(miss, lastDearerAt)));
+    }
+
+    /** When the order sent each child that paid more than the price passed over. */
+    private static LongStream dearerSentAt(Miss miss) {
+        return miss.parent().children.stream()
+                .filter(child -> child.fills.stream().anyMatch(fill -> dearer(fill, miss)))
+                .mapToLong(Child::sentAt);
     }
 
     private static boolean dearer(Line fill, Miss miss) {

@@ -108,7 +108,10 @@ final class Records {
                     byOrder.add(ofChild(Kind.QUERY, venue, fields));
                     facts.tookQuery(t, run.shards());
                 }
-                case "answered" -> byOrder.add(ofChild(Kind.ANSWERED, venue, fields));
+                case "answered" -> {
+                    byOrder.add(ofChild(Kind.ANSWERED, venue, fields));
+                    facts.answered(t);
+                }
                 case "stats" -> run.feedMade(venue, t, fields.whole("updates", 0));
                 default -> {}
             }
@@ -157,6 +160,7 @@ final class Records {
         submit.expireAt = fields.wholeOr("expireAt", 0);
         long workForMs = fields.wholeOr("workForMs", Line.NEVER);
         submit.workFor = workForMs == Line.NEVER ? Line.NEVER : workForMs * 1_000;
+        submit.payForSpeed = fields.moneyOr("payForSpeed", 0);
         String venues = fields.textOrEmpty("venues");
         submit.venues = venues.isEmpty() ? "" : "," + venues + ",";
         run.submitted(submit);

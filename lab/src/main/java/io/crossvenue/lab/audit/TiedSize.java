@@ -8,8 +8,6 @@ import java.util.List;
  * cannot be sent again until its venue has told of its end, since that might overfill the order.
  */
 final class TiedSize {
-    /** How long an immediate order sends children, if its trader gave no time. */
-    private static final long WORK_FOR_MICROS = 5_000_000;
 
     private final RunFacts run;
     private final Parent parent;
@@ -19,7 +17,7 @@ final class TiedSize {
     TiedSize(RunFacts run, Parent parent, Line submit, VenueFacts other) {
         this.run = run;
         this.parent = parent;
-        long until = submit.workFor == Line.NEVER ? submit.ackedAt + WORK_FOR_MICROS : submit.tradesUntil();
+        long until = submit.workFor == Line.NEVER ? submit.ackedAt + submit.worksFor() : submit.tradesUntil();
         lastSendAt = until - other.roundTripMicros();
     }
 

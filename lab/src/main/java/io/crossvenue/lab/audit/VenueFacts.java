@@ -14,11 +14,19 @@ final class VenueFacts {
 
     private static final long SECOND_MICROS = 1_000_000;
 
+    /** A router sends no children to a venue that has ignored this many messages for this long. */
+    private static final int SILENCE_MESSAGES = 20;
+
+    private static final long SILENCE_MICROS = 100_000;
+
     /** When it took no orders or cancels, or had only just begun to again. */
     final Spans away = new Spans();
 
     /** The same, and also when its feed was broken, its terms had just changed, or it was near its message limit. */
     final Spans unsteady = new Spans();
+
+    /** When it was reading messages and answering no new child. */
+    final Spans silent = new Spans();
 
     /** When a query may have had to wait its turn. */
     final Spans shortOfQueries = new Spans();
@@ -38,6 +46,8 @@ final class VenueFacts {
     private long awaySince = Line.NEVER;
     private long frozenSince = Line.NEVER;
     private long lastLineAt = Line.NEVER;
+    private int ignored;
+    private long ignoredSince;
 
     void saw(long t) {
         lastLineAt = t;
@@ -81,9 +91,19 @@ final class VenueFacts {
 
     /** Each shard keeps to its own share of the limit, and keeps a part of that for cancels. */
     void tookMessage(long t, long shards) {
+        if (ignored++ == 0) {
+            ignoredSince = t;
+        }
         if (2 * shards * inLastSecond(messages, t) >= limitPerSec) {
             unsteady.add(t, t + SECOND_MICROS);
         }
+    }
+
+    void answered(long t) {
+        if (ignored >= SILENCE_MESSAGES) {
+            silent.add(ignoredSince + SILENCE_MICROS, t);
+        }
+        ignored = 0;
     }
 
     /** Children that are stuck must share a quarter of a shard's queries. */

@@ -29,7 +29,31 @@ class PriceCheckTest {
                 named("a colleague took only part of the offer", colleagueTakes(60, 4_950, 4_953)),
                 named("a later order took the offer afterwards", colleagueTakes(100, 5_020, 5_023)),
                 named("an earlier order came for only part of what a later one took", snatched(60, 5_008)),
-                named("an earlier order set out for it only afterwards", snatched(100, 5_012)),
+                named("birch had ignored too little to be waited for", birchIgnores(19, "0.50")),
+                named("a share did worse while birch was silent", birchIgnores(20, "0.52")),
+                named("the order that held it came later", holds(pays("0.52"), 5_001, 100, "", 5_400)),
+                named("an earlier order could hold only part of it", holds(pays("0.52"), 4_950, 60, "", 5_400)),
+                named(
+                        "an earlier order's venues left birch out",
+                        holds(pays("0.52"), 4_950, 100, ",'venues':'alder'", 5_400)),
+                named(
+                        "an earlier order's limit did not reach it",
+                        holds(pays("0.52"), 4_950, 100, ",'limit':'0.505'", 5_400)),
+                named("an earlier order had only one round", holds(pays("0.52"), 4_950, 100, ",'workForMs':0", 5_012)),
+                named("an earlier order had sent its size elsewhere", holds(pays("0.52"), 4_950, 100, "", 5_001)),
+                named("it gave up on held size with time to spare", holds(unfilled(IOC), 4_950, 100, "", 5_400)),
+                named("a failed child had claimed only part of it", claims(pays("0.52"), 4_990, 60, "0.50")),
+                named("a failed child had not reached the price", claims(pays("0.52"), 4_990, 100, "0.49")),
+                named("a failed child's claim had lapsed", claims(pays("0.52"), 4_850, 100, "0.50")),
+                named("it ended short after a claim had lapsed", claims(unfilled(IOC), 4_850, 100, "0.50")),
+                named("the child that it waited for left between its two dear rounds", waitsAfterPayingTwice(5_004)),
+                named("the size was queued ahead of a colleague", colleagueJoins(40)),
+                named(
+                        "a colleague had been gone for a second",
+                        colleagueRests(offer(pays("0.52"), "0.50", 4_000, 6_000), "0.50", 4_000)),
+                named(
+                        "it paid more for speed than its trader allowed",
+                        offer(paysForSpeed("0.009"), "0.50", 4_000, 6_000)),
                 named("a share did better later, with no colleague to wait for", secondRound(pays("0.52", 50), "0.50")),
                 named(
                         "it ended short after a colleague had left",
@@ -82,9 +106,9 @@ class PriceCheckTest {
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
                 named("the child that it waited for set out only afterwards", waitsForAChild(5_004, 50, "0.50")),
-                named("the child that it waited for wanted less", waitsForAChild(4_990, 10, "0.50")),
-                named("a share did worse after it had waited for a child", waitsForAChild(4_990, 50, "0.52")),
-                named("the earlier order's child had long been stuck", snatched(100, 4_952, 6_900)),
+                named("the child that it waited for wanted less", waitsForAChild(4_800, 10, "0.50")),
+                named("a share did worse after it had waited for a child", waitsForAChild(4_800, 50, "0.52")),
+                named("the earlier order's child had long been stuck", snatched(100, 4_752, 6_900)),
                 named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
                         "its venues included birch",
@@ -116,13 +140,26 @@ class PriceCheckTest {
                 named("its first child at a venue came back too late for another", heldUntil(5_990, "0.50", false)),
                 named("it paid more at the last moment, after a second try", triesAndThenPays(2)),
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
-                named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
+                named("a share waited for an earlier child and then did better", waitsForAChild(4_800, 50, "0.50")),
                 named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
                 named(
                         "its time was up before a far venue could rule a lost child out",
                         losesChildFarAway("deadline", 500)),
                 named("its time was up before a vague reject could be settled", rejected("unavailable", 1_500)),
                 named("a share waited for word of an earlier child's reject", rejectedAhead(5_060)),
+                named(
+                        "an earlier order held the offer, and then did better",
+                        holds(pays("0.52"), 4_950, 100, "", 5_400)),
+                named("an earlier order's child had claimed it", claims(pays("0.52"), 4_990, 100, "0.50")),
+                named("it ended short while that claim stood", claims(unfilled(IOC), 4_990, 100, "0.50")),
+                named("the child that it waited for was out during both its dear rounds", waitsAfterPayingTwice(4_800)),
+                named("all that was ahead of a colleague may have left", colleagueJoins(100)),
+                named(
+                        "the report of a colleague's end was late",
+                        colleagueRests(offer(pays("0.52"), "0.50", 4_000, 6_000), "0.50", 4_000)
+                                .venue(4_000, "birch", "withheld", "M-1", "")),
+                named("it paid what its trader allowed for speed", offer(paysForSpeed("0.01"), "0.50", 4_000, 6_000)),
+                named("a share waited while birch was silent, and then did better", birchIgnores(20, "0.50")),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -167,8 +204,16 @@ class PriceCheckTest {
         return pays(price, 100).report(5_010, "L", "filled", 100);
     }
 
+    private static RunRecords paysForSpeed(String atMost) {
+        return pays(IOC + ",'payForSpeed':'" + atMost + "'", "0.52", 100).report(5_010, "L", "filled", 100);
+    }
+
     private static RunRecords pays(String price, long size) {
-        return submitted(IOC)
+        return pays(IOC, price, size);
+    }
+
+    private static RunRecords pays(String terms, String price, long size) {
+        return submitted(terms)
                 .child(5_002, "alder", "L-1", size)
                 .fill(5_003, "alder", "L-1", size, price, "0")
                 .done(5_003, "alder", "L-1", "filled");
@@ -260,7 +305,7 @@ class PriceCheckTest {
     private static RunRecords waitsForAChild(long sentMs, long size, String secondPrice) {
         String keys = "'contract':'C0','side':'buy','price':'0.50','timeInForce':'ioc','size':" + size;
         return secondRound(pays("0.52", 50), secondPrice)
-                .order(4_950, "N", size)
+                .order(sentMs - 2, "N", size)
                 .venue(sentMs, "birch", "order", "N-1", keys)
                 .done(7_000, "birch", "N-1", "cancelled")
                 .report(7_001, "N", "cancelled", 0);
@@ -322,7 +367,7 @@ class PriceCheckTest {
     private static RunRecords snatched(long size, long sentMs, long endMs) {
         return colleagueTakes(100, 5_020, 5_023)
                 .line("venues/birch.jsonl", 0, "state", "'finality':'ordered','expiry':'none','roundTripMicros':50000")
-                .order(4_950, "N", size)
+                .order(4_750, "N", size)
                 .venue(
                         sentMs,
                         "birch",
@@ -363,5 +408,62 @@ class PriceCheckTest {
                 .fill(ms, "birch", "M-1", size, "0.50", "0")
                 .done(ms, "birch", "M-1", "filled")
                 .report(ms + 1, "M", "filled", size);
+    }
+
+    /** Order N keeps its size until it sends it to alder, where it fills at 5,500. Its terms replace the usual ones. */
+    private static RunRecords holds(RunRecords records, long submitMs, long size, String terms, long sentMs) {
+        return offer(records, "0.50", 4_000, 6_000)
+                .submit(submitMs, "N", size, IOC + terms)
+                .ack(submitMs + 1, "N", "N")
+                .child(sentMs, "alder", "N-1", size)
+                .fill(5_500, "alder", "N-1", size, "0.49", "0")
+                .done(5_500, "alder", "N-1", "filled")
+                .report(5_501, "N", "filled", size);
+    }
+
+    /** An earlier order's child for birch is rejected at 5,100. */
+    private static RunRecords claims(RunRecords records, long sentMs, long size, String price) {
+        String keys = "'contract':'C0','side':'buy','price':'%s','timeInForce':'ioc','size':%d".formatted(price, size);
+        return offer(records, "0.50", 4_000, 6_000)
+                .order(sentMs - 2, "N", size)
+                .venue(sentMs, "birch", "order", "N-1", keys)
+                .done(5_100, "birch", "N-1", "rejected")
+                .report(5_101, "N", "cancelled", 0);
+    }
+
+    /** The order pays more for 50 at 5,002 and again at 5,006, and then gets its last 100 cheaply. */
+    private static RunRecords waitsAfterPayingTwice(long otherSentMs) {
+        RunRecords records = oneGoodOrder().simulated().order(5_000, "L", 200);
+        for (int n = 1; n <= 3; n++) {
+            long ms = 4_998 + 4L * n;
+            long size = n == 3 ? 100 : 50;
+            records.child(ms, "alder", "L-" + n, size)
+                    .fill(ms + 1, "alder", "L-" + n, size, n == 3 ? "0.50" : "0.52", "0")
+                    .done(ms + 1, "alder", "L-" + n, "filled");
+        }
+        return claims(records.report(5_012, "L", "filled", 200), otherSentMs, 100, "0.50");
+    }
+
+    /** A colleague joins birch's 100 at 4,500. So much leaves that price, and other firms make it up. */
+    private static RunRecords colleagueJoins(long left) {
+        String best =
+                "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.01','worstFee':'0.01','from':4000000,'others':100,'left':";
+        String keys = "'contract':'C0','side':'sell','size':5,'timeInForce':'gtc'";
+        return pays("0.52")
+                .line("venues/birch.jsonl", 6_000, "best", best + left)
+                .client(4_498, "submit", "'key':'M','limit':'0.40'," + keys)
+                .ack(4_499, "M", "M")
+                .venue(4_500, "birch", "order", "M-1", keys + ",'price':'0.50'")
+                .venue(4_501, "birch", "rest", "M-1", "")
+                .done(7_000, "birch", "M-1", "cancelled")
+                .report(7_001, "M", "cancelled", 0);
+    }
+
+    private static RunRecords birchIgnores(int messages, String secondPrice) {
+        RunRecords records = secondRound(pays("0.52", 50), secondPrice);
+        for (int i = 0; i < messages; i++) {
+            records.venue(4_800 + i, "birch", "query", "list" + i, "");
+        }
+        return records.venue(5_100, "birch", "answered", "N-1", "");
     }
 }

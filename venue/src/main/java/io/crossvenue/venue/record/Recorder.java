@@ -98,6 +98,8 @@ public final class Recorder {
             json.writeStringField("fee", RecordFormat.dollars(best.feeMicros(), 6));
             json.writeStringField("worstFee", RecordFormat.dollars(best.worstFeeMicros(), 6));
             json.writeNumberField("from", best.fromMicros());
+            json.writeNumberField("others", Quantities.contracts(best.others()));
+            json.writeNumberField("left", Quantities.contracts(best.left()));
         });
     }
 

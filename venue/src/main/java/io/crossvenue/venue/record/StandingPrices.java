@@ -29,15 +29,28 @@ public final class StandingPrices implements BookSide.Watcher {
      *
      * @param feeMicros a taker's for each contract of a large fill
      * @param worstFeeMicros the same, for the small fill that is rounded worst
+     * @param others the least that other firms had there
+     * @param left the sum of all the falls in their size
      */
     record Stood(
-            String symbol, boolean bid, int price, long size, long feeMicros, long worstFeeMicros, long fromMicros) {}
+            String symbol,
+            boolean bid,
+            int price,
+            long size,
+            long feeMicros,
+            long worstFeeMicros,
+            long fromMicros,
+            long others,
+            long left) {}
 
     /** An empty side has the price 0. */
     private static final class Best {
         int price;
         long size;
         long leastSize;
+        long others;
+        long leastOthers;
+        long left;
         long sinceMicros;
         long recordedUntilMicros;
     }
@@ -60,15 +73,26 @@ public final class StandingPrices implements BookSide.Watcher {
         int topPrice = top < side.depth() ? side.price(top) : 0;
         int index = 2 * contract + (bid ? 0 : 1);
         Best best = sides[index];
-        best.size = topPrice == 0 ? 0 : side.size(top);
+        long others = topPrice == 0 ? 0 : side.others(top);
+        long shown = topPrice == 0 ? 0 : side.size(top);
+        long now = context.loop().wallMicros();
+        // Short parts let the audit tell how much stayed queued ahead of the desk's child.
+        if (topPrice != best.price || (shown > others && now - best.recordedUntilMicros >= STOOD_MIN_MICROS)) {
+            record(index);
+        }
+        best.left += Math.max(0, best.others - others);
+        best.size = shown;
+        best.others = others;
         if (topPrice == best.price) {
-            best.leastSize = Math.min(best.leastSize, best.size);
+            best.leastSize = Math.min(best.leastSize, shown);
+            best.leastOthers = Math.min(best.leastOthers, others);
             return;
         }
-        record(index);
         best.price = topPrice;
+        best.leastOthers = others;
+        best.left = 0;
         best.leastSize = best.size;
-        best.sinceMicros = context.loop().wallMicros();
+        best.sinceMicros = now;
         best.recordedUntilMicros = best.sinceMicros;
     }
 
@@ -93,7 +117,7 @@ public final class StandingPrices implements BookSide.Watcher {
     private void record(int index) {
         Best best = sides[index];
         long now = context.loop().wallMicros();
-        if (best.price == 0 || now - best.sinceMicros < STOOD_MIN_MICROS) {
+        if (best.price == 0 || now == best.recordedUntilMicros || now - best.sinceMicros < STOOD_MIN_MICROS) {
             return;
         }
         int contract = index / 2;
@@ -111,8 +135,12 @@ public final class StandingPrices implements BookSide.Watcher {
                 terms.chargeMicros(usual, best.price, LARGE_FILL_CONTRACTS * Quantities.ONE, false)
                         / LARGE_FILL_CONTRACTS,
                 worstFee,
-                best.recordedUntilMicros));
+                best.recordedUntilMicros,
+                best.leastOthers,
+                best.left));
         best.recordedUntilMicros = now;
+        best.leastOthers = best.others;
+        best.left = 0;
         best.leastSize = best.size;
     }
 }

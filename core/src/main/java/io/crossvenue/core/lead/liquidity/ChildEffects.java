@@ -36,7 +36,8 @@ public final class ChildEffects {
     public void sent(Order order, Child child) {
         if (!child.intent().resting()) {
             Gateway gateway = liquidity.gateway(child);
-            bookOf(order, child).arrives(child.id(), new Moment(gateway.firstArrivalMicros(), gateway.usualLastArrivalMicros()));
+            bookOf(order, child)
+                    .arrives(child.id(), new Moment(gateway.firstArrivalMicros(), gateway.usualLastArrivalMicros()));
         }
     }
 
@@ -71,7 +72,12 @@ public final class ChildEffects {
     /** The feed may show that a resting child is smaller before its venue confirms that. */
     public void reducing(Order order, Child child, long toSize) {
         long less = child.intent().size() - toSize;
-        bookOf(order, child).markUnshown(shrinking(child), Liquidity.ownChild(order, child), less, liquidity.gateway(child).firstArrivalMicros());
+        bookOf(order, child)
+                .markUnshown(
+                        shrinking(child),
+                        Liquidity.ownChild(order, child),
+                        less,
+                        liquidity.gateway(child).firstArrivalMicros());
     }
 
     public void reduced(Order order, Child before, Child after) {
@@ -84,7 +90,12 @@ public final class ChildEffects {
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
     public void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {
-            bookOf(order, child).markUnshown(leaving(child), Liquidity.ownChild(order, child), child.atRisk(), liquidity.gateway(child).firstArrivalMicros());
+            bookOf(order, child)
+                    .markUnshown(
+                            leaving(child),
+                            Liquidity.ownChild(order, child),
+                            child.atRisk(),
+                            liquidity.gateway(child).firstArrivalMicros());
         }
     }
 

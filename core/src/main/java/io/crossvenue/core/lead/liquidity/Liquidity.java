@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.liquidity;
 
-import java.util.function.BiConsumer;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractState;
@@ -32,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -61,7 +61,6 @@ public final class Liquidity {
 
     /** The book that each of those is for, since a number passes to another book. */
     private @Nullable Book[] bookByNumber = new Book[0];
-
 
     public Liquidity(
             Market market, Proposals proposals, Function<String, Gateway> gateways, Tactics tactics, Time time) {
@@ -235,7 +234,6 @@ public final class Liquidity {
                 && gateway(book).expected();
     }
 
-
     /** Whether the best price, even if it is the desk's own, may be within the limit. If not, the book has no offer. */
     public boolean showsWithinLimit(Book book, Terms terms) {
         Ladder ladder = book.side(terms.yesSide().opposite());
@@ -299,12 +297,18 @@ public final class Liquidity {
 
     /** Claims the size that a child is aimed at. Later orders go on to the next best, and do not wait for its outcome. */
     public void reserveForChild(String childId, Order order, Offer leg) {
-        eachLevel(order, leg, (price, size) -> own(leg.book()).claim(childId, order.terms().yesSide(), price, size));
+        eachLevel(
+                order,
+                leg,
+                (price, size) -> own(leg.book()).claim(childId, order.terms().yesSide(), price, size));
     }
 
     /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */
     public void holdWhileWaiting(String owner, Order order, Offer leg) {
-        eachLevel(order, leg, (price, size) -> own(leg.book()).hold(owner, order.terms().yesSide(), price, size));
+        eachLevel(
+                order,
+                leg,
+                (price, size) -> own(leg.book()).hold(owner, order.terms().yesSide(), price, size));
     }
 
     private void eachLevel(Order order, Offer taken, BiConsumer<Integer, Long> claim) {

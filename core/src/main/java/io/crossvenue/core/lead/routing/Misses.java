@@ -18,7 +18,7 @@ final class Misses {
 
     private final Map<String, Miss> lastByVenue = new HashMap<>(0);
     private final Map<String, Long> fellShortAtMicros = new HashMap<>(0);
-private long missedNs;
+    private long missedNs;
 
     /** Both prices are of YES, as costs, and stand for every better price too. */
     private record Miss(long cost, long heardAtMicros, long hiddenThrough) {}

@@ -131,7 +131,8 @@ final class Offers {
     Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
         return inTheWay(taker, offer).isEmpty()
-                ? offer.inAllRounds(taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
+                ? offer.inAllRounds(
+                        taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
                 : offer.inAllRounds(
                         taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, false));
     }
@@ -176,8 +177,8 @@ final class Offers {
         for (Book book : books(taker)) {
             OwnBook ours = liquidity.own(book);
             ours.expireClaims(book.feed());
- boolean overtaken = taker.fellShortAtMicros(book) > book.feed().caughtUpMicros();
- boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
+            boolean overtaken = taker.fellShortAtMicros(book) > book.feed().caughtUpMicros();
+            boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
                     || ((ours.mayHaveDoubts(taker.side()) || contested || overtaken)
                             && liquidity.showsWithinLimit(book, taker.terms()))) {
@@ -240,7 +241,9 @@ final class Offers {
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
             return Math.min(
                     shown,
-                    withDoubts ? ours.freeSizeAtMost(side, price, withYielded, taker.fellShortAtMicros(book)) : ours.freeSize(side, price, withYielded));
+                    withDoubts
+                            ? ours.freeSizeAtMost(side, price, withYielded, taker.fellShortAtMicros(book))
+                            : ours.freeSize(side, price, withYielded));
         };
     }
 

@@ -19,7 +19,6 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * The orders that wait to take on one side of a contract, in order of arrival. It finds the oldest one that some size
@@ -79,7 +78,6 @@ final class SideQueue {
     boolean isEmpty() {
         return waiters.isEmpty();
     }
-
 
     /** Call it once the waits have claimed what they hold. */
     void join(Order order, List<PlanStep.Wait> waits) {

@@ -5,7 +5,6 @@ import io.crossvenue.core.market.OwnOrders.Own;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** What one order's waits leave from one plan to the next. Only {@link Waits} changes it. */
 final class Waiting {
@@ -18,7 +17,6 @@ final class Waiting {
     final List<Way> cleared = new ArrayList<>(0);
     /** Those that took too long. It waits no more on their venues until their children have left after all. */
     final List<Way> inVain = new ArrayList<>(0);
-
 
     /** Since when each of its plans has asked to be looked at again soon. */
     long sinceNs = OrderWork.NEVER;

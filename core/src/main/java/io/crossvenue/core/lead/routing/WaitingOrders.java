@@ -67,7 +67,6 @@ final class WaitingOrders {
         return queue == null ? SideQueue.NOBODY : queue.firstBefore(taker, leg, served);
     }
 
-
     /** The order has given up what it held, and is about to be planned. It keeps its places in the lines meanwhile. */
     void lifted(Order order) {
         queues.computeIfPresent(ContractSide.of(order), (key, queue) -> {

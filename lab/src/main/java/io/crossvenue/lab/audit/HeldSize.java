@@ -1,0 +1,85 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.BestPrices.Side;
+import io.crossvenue.lab.audit.Parent.Child;
+import io.crossvenue.lab.audit.PriceCheck.Miss;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How much of a price earlier orders may have been holding. No record shows a hold, but the records do show who had the
+ * right to one: an earlier order that could take that price, and that had size which it had yet to send anywhere.
+ */
+final class HeldSize {
+    /** An order that does nothing with its size for this long is stuck, and was not waiting to take. */
+    private static final long WAIT_MICROS = 5_000_000;
+
+    private final RunFacts run;
+    private final BestPrices prices;
+    private final Map<Side, List<Holder>> bySide = new HashMap<>();
+
+    private record Holder(Parent parent, Line submit, long endedAt) {}
+
+    HeldSize(RunFacts run, BestPrices prices) {
+        this.run = run;
+        this.prices = prices;
+    }
+
+    void add(Parent parent, Line submit) {
+        Line ending = parent.ending();
+        Holder holder = new Holder(parent, submit, ending == null ? Spans.FOR_EVER : ending.t);
+        for (String venue : run.venueNames()) {
+            Side side = new Side(venue, submit.contract, !submit.buy);
+            if (submit.workFor != 0 && submit.mayUse(venue) && prices.recorded(side)) {
+                bySide.computeIfAbsent(side, first -> new ArrayList<>()).add(holder);
+            }
+        }
+    }
+
+    long at(Miss miss, long t) {
+        return bySide.getOrDefault(miss.side(), List.of()).stream()
+                .filter(holder -> holder.submit.t < Math.min(t, miss.submit().ackedAt) && holder.endedAt > t)
+                .filter(holder -> !holder.parent.id.equals(miss.parent().id))
+                .filter(holder ->
+                        miss.best().withinLimit(holder.submit) >= miss.best().fee())
+                .filter(holder -> actsSoonAfter(holder, t))
+                .mapToLong(holder -> unsent(holder, t))
+                .sum();
+    }
+
+    private static boolean actsSoonAfter(Holder holder, long t) {
+        return holder.endedAt < t + WAIT_MICROS
+                || holder.parent.children.stream()
+                        .anyMatch(child -> child.sentAt() > t && child.sentAt() < t + WAIT_MICROS);
+    }
+
+    private long unsent(Holder holder, long t) {
+        long size = holder.submit.size;
+        for (Child child : holder.parent.children) {
+            if (child.sentAt() <= t) {
+                boolean back = (child.done != null && child.done.t <= t) || comingBack(holder, child, t);
+                size -= back ? filledBy(child, t) : child.size;
+            }
+        }
+        return Math.max(0, size);
+    }
+
+    /** A resting child is cancelled so that its order can take elsewhere. That is so only if the order goes on. */
+    private boolean comingBack(Holder holder, Child child, long t) {
+        long askedBy = t + 2 * run.outages.jitterMicros();
+        return !child.order.ioc
+                && (holder.submit.cancelAt == Line.NEVER || holder.submit.cancelAt > t)
+                && holder.submit.tradesUntil() > t
+                && holder.parent.requests(Line.Kind.CANCEL_READ, child.order.id).stream()
+                        .anyMatch(cancel -> cancel.t <= askedBy);
+    }
+
+    private static long filledBy(Child child, long t) {
+        return child.fills.stream()
+                .filter(fill -> fill.t <= t)
+                .mapToLong(fill -> fill.size)
+                .sum();
+    }
+}

@@ -1,0 +1,78 @@
+package io.crossvenue.lab.audit;
+
+import io.crossvenue.lab.audit.BestPrices.Side;
+import io.crossvenue.lab.audit.BestPrices.Standing;
+import io.crossvenue.lab.audit.Parent.Child;
+import io.crossvenue.lab.audit.PriceCheck.Miss;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The desk's resting children, and how much of a price that was passed over stood in front of them. */
+final class OwnOffers {
+    private final RunFacts run;
+    private final BestPrices prices;
+    private final Map<Side, List<Resting>> bySide = new HashMap<>();
+
+    /** @param until by when a router must have heard of its end */
+    private record Resting(Child child, long until) {}
+
+    OwnOffers(RunFacts run, BestPrices prices) {
+        this.run = run;
+        this.prices = prices;
+    }
+
+    void add(Parent parent, Child child) {
+        Side side = new Side(child.order.venue, child.order.contract, child.order.buy);
+        if (!child.order.ioc && prices.recorded(side)) {
+            long unheardMicros =
+                    parent.requests(Line.Kind.WITHHELD, child.order.id).isEmpty()
+                            ? run.venue(side.venue()).answerMicros()
+                            : PriceExcuses.LATE_REPORT_MICROS;
+            bySide.computeIfAbsent(side, first -> new ArrayList<>())
+                    .add(new Resting(child, child.done == null ? Spans.FOR_EVER : child.done.t + unheardMicros));
+        }
+    }
+
+    /** How much of the size a taker was sure to get before it reached one of the desk's children. */
+    long sizeInFront(Miss miss) {
+        long size = miss.best().size();
+        for (Resting own : bySide.getOrDefault(miss.side(), List.of())) {
+            long price = own.child.order.price;
+            if (own.child.order.t < miss.until()
+                    && own.until > miss.from()
+                    && miss.side().reaches(miss.best().price(), price)) {
+                size = Math.min(size, price == miss.best().price() ? queuedAhead(miss, own.child) : 0);
+            }
+        }
+        return size;
+    }
+
+    /** A feed shows only a level's total, so all the size that has left since the child joined may have been in front. */
+    private long queuedAhead(Miss miss, Child child) {
+        long from = Math.min(miss.from(), child.sentAt() - miss.feedMicros());
+        Standing since = prices.standing(miss.side(), from, miss.until());
+        Spans time = Spans.of(from, miss.until());
+        boolean watched = run.outages.faultless(miss.submit(), time) == time.length()
+                && !run.venue(miss.side().venue()).unsteady.meets(from, miss.until());
+        return since != null && watched ? Math.max(0, since.others() - since.left()) : 0;
+    }
+
+    /** When the first child that had been resting within the order's limit was cancelled during its life; else never. */
+    long firstLeftAt(Miss miss) {
+        long first = Long.MAX_VALUE;
+        for (Resting own : bySide.getOrDefault(miss.side(), List.of())) {
+            Line done = own.child.done;
+            if (done != null
+                    && done.status.equals("cancelled")
+                    && own.child.order.t < miss.submit().t
+                    && done.t >= miss.submit().t
+                    && done.t < miss.until()
+                    && miss.side().reaches(miss.submit().price, own.child.order.price)) {
+                first = Math.min(first, done.t);
+            }
+        }
+        return first;
+    }
+}
