@@ -49,13 +49,7 @@ A bust's share of a fee is worked out in floating point. It still divides contra
 
 ## The step
 
-A venue and a listing have a `sizeStep`. The planner, the worst-fill rule, the least fee and a settlement by hand use it. Any step but 1 is refused, and so is an order for a fraction. A report
-of a fraction counts as impossible, as it did when the built-in adapter could not parse one. Before a finer step can be allowed, these are left:
-
-- `ReportCheck` must know the listing's step, and `Terms`, `JsonFields` and FIX's `OrderFields` must take fractions.
-- A remainder that fits no venue's step must end the order or go elsewhere. Resting orders do not round it yet.
-- The command line and `reconcile` read sizes as whole numbers.
-- With a step of 0.01 and fees rounded to a cent, the worst-fill rule prices a contract a dollar away, so it would send nothing.
+A venue and a listing have a `sizeStep`. The planner, the worst-fill rule, the least fee and a settlement by hand use it. [Fractional venues](fractional-venues.md) tells how finer steps than 1 came to be allowed.
 
 ## Adapters
 

@@ -71,7 +71,7 @@ public record VenueEntry(
                         fee.schedule())
                 .loggingOnAs(Objects.requireNonNullElse(logonName, VenueTerms.DEFAULT_LOGON_NAME))
                 .withSizeStep(step(sizeStep))
-                .checked()
+                .checkedAsNew()
                 .with(handling(selfTrade));
     }
 
@@ -107,6 +107,10 @@ public record VenueEntry(
         loaded.check(address);
         VenueTerms terms = terms(name);
         loaded.guarantees().require(terms.finality());
+        Refusal.require(
+                terms.sizeStep() % loaded.sizeStepHundredths() == 0,
+                "sizeStep is finer than the " + Sizes.text(loaded.sizeStepHundredths())
+                        + " that the venue's adapter can carry");
         if (selfTrade != null) {
             loaded.guarantees().require(terms.selfTrade());
         }

@@ -122,12 +122,13 @@ class AdaptersTest {
     }
 
     @Test
-    void onlyASizeStepOfOneIsTaken() throws IOException {
+    void onlyASizeStepThatTheAdapterCarriesIsTaken() throws IOException {
         String venue = "adapter: acme, jar: acme.jar, finality: none, sizeStep: ";
 
         assertThat(read(venue + "'1'").settings(0).venues().get(0).terms().sizeStep())
                 .isEqualTo(1_00);
-        for (String step : List.of("0.01", "0", "5")) {
+        assertThatThrownBy(() -> read(venue + "0.01")).hasMessageContaining("sizeStep is finer than the 1");
+        for (String step : List.of("0", "5")) {
             assertThatThrownBy(() -> read(venue + step)).hasMessageContaining("sizeStep must be 1");
         }
         assertThatThrownBy(() -> read(venue + "0.001")).hasMessageContaining("sizeStep may have at most 2 decimals");

@@ -6,6 +6,7 @@ import io.crossvenue.core.money.Rounding;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Random;
+import java.util.stream.LongStream;
 
 /** Schedules for tests. */
 public final class Fees {
@@ -31,7 +32,7 @@ public final class Fees {
                         random.nextInt(2) * 5_000L),
                 new FeeRates(random.nextInt(120_000) - 20_000, 0, 0),
                 new long[] {10, 100, 10_000}[random.nextInt(3)],
-                any(random, Rounding.values()));
+                any(random, new Rounding[] {Rounding.UP, Rounding.DOWN, Rounding.HALF_UP, Rounding.HALF_EVEN}));
     }
 
     /** The schedule's formula in decimal arithmetic, as a referee. */
@@ -44,13 +45,20 @@ public final class Fees {
                 .add(BigDecimal.valueOf(rates.flat()))
                 .multiply(BigDecimal.valueOf(size, 2));
         RoundingMode mode = switch (schedule.rounding()) {
-            case UP -> RoundingMode.CEILING;
+            case UP, CASH -> RoundingMode.CEILING;
             case DOWN -> RoundingMode.FLOOR;
             case HALF_UP -> RoundingMode.HALF_UP;
             case HALF_EVEN -> RoundingMode.HALF_EVEN;
         };
-        return micros.divide(BigDecimal.valueOf(schedule.roundToMicros()), 0, mode)
-                        .longValueExact()
-                * schedule.roundToMicros();
+        BigDecimal unit = BigDecimal.valueOf(schedule.roundToMicros());
+        long value = schedule.rounding() == Rounding.CASH ? price * size : 0;
+        return LongStream.of(value, -value)
+                .map(paid -> micros.add(BigDecimal.valueOf(paid))
+                                .divide(unit, 0, mode)
+                                .multiply(unit)
+                                .longValueExact()
+                        - paid)
+                .max()
+                .orElseThrow();
     }
 }

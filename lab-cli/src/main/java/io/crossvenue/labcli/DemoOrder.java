@@ -73,7 +73,8 @@ final class DemoOrder {
         fills.stream().collect(Collectors.groupingBy(fill -> fill.path("venue").asText())).entrySet().stream()
                 .map(venue -> Part.of(venue.getKey(), venue.getValue()))
                 .sorted(Comparator.comparing(Part::netPrice))
-                .forEach(part -> out.println(part + "  " + "#".repeat((int) (part.size * BAR_WIDTH / SIZE) + 1)));
+                .forEach(part ->
+                        out.println(part + "  " + "#".repeat((int) (part.size.longValue() * BAR_WIDTH / SIZE) + 1)));
         if (fills.isEmpty()) {
             out.println("  Nothing filled.");
             return;
@@ -81,8 +82,8 @@ final class DemoOrder {
         out.printf("%s%n%n", Part.of("all", fills));
         JsonNode single = explanation.path("bestSingleVenue");
         out.printf(
-                "  The best single venue, %s, could have filled %,d. On that size, splitting saved $%,.2f.%n",
-                single.path("venue").asText(), single.path("size").asLong(), dollars(explanation, "saving"));
+                "  The best single venue, %s, could have filled %s. On that size, splitting saved $%,.2f.%n",
+                single.path("venue").asText(), contracts(dollars(single, "size")), dollars(explanation, "saving"));
     }
 
     /** Without these lines the audit would find children that no trader had asked for. */
@@ -121,16 +122,20 @@ final class DemoOrder {
         return new BigDecimal(json.path(key).asText("0"));
     }
 
+    private static String contracts(BigDecimal size) {
+        return (size.scale() > 0 ? "%,.2f" : "%,.0f").formatted(size);
+    }
+
     private record Tried(ObjectNode terms, int venues) {}
 
     /** Some fills, added up. */
-    private record Part(String name, long size, BigDecimal paid, BigDecimal fees) {
+    private record Part(String name, BigDecimal size, BigDecimal paid, BigDecimal fees) {
         static Part of(String name, List<JsonNode> fills) {
-            long size = 0;
+            BigDecimal size = BigDecimal.ZERO;
             BigDecimal paid = BigDecimal.ZERO;
             BigDecimal fees = BigDecimal.ZERO;
             for (JsonNode fill : fills) {
-                size += fill.path("size").asLong();
+                size = size.add(dollars(fill, "size"));
                 paid = paid.add(dollars(fill, "price").multiply(dollars(fill, "size")));
                 fees = fees.add(dollars(fill, "fee"));
             }
@@ -142,13 +147,13 @@ final class DemoOrder {
         }
 
         private BigDecimal each(BigDecimal total) {
-            return total.divide(BigDecimal.valueOf(size), 4, RoundingMode.HALF_EVEN);
+            return total.divide(size, 4, RoundingMode.HALF_EVEN);
         }
 
         @Override
         public String toString() {
-            return "  %-9s %,6d %9s %9s %10s"
-                    .formatted(name, size, "$" + each(paid), "$%,.2f".formatted(fees), "$" + netPrice());
+            return "  %-9s %6s %9s %9s %10s"
+                    .formatted(name, contracts(size), "$" + each(paid), "$%,.2f".formatted(fees), "$" + netPrice());
         }
     }
 }

@@ -5,7 +5,6 @@ import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.venue.Guarantees;
 
 /** Crossvenue's own FIX dialect for orders, and its binary feed for books. The simulated venues speak both. */
@@ -16,12 +15,12 @@ public final class FixAdapter implements VenueAdapter {
         return "fix";
     }
 
-    /** The dialect can carry every guarantee. Which of them a venue keeps is for the desk's terms and its logon to say. */
     @Override
     public long sizeStepHundredths() {
-        return Sizes.ONE;
+        return 1;
     }
 
+    /** The dialect can carry every guarantee. Which of them a venue keeps is for the desk's terms and its logon to say. */
     @Override
     public Guarantees guarantees() {
         return Guarantees.ALL.withExpiry(1).withImmediateExpiry(true).withReduce(true);

@@ -60,7 +60,7 @@ final class ListingCalls {
     }
 
     CompletableFuture<HttpAnswer> setListingTerms(HttpCall call) {
-        JsonFields body = call.body("tick", "minSize", "fee");
+        JsonFields body = call.body("tick", "minSize", "sizeStep", "fee");
         return changeTerms(call, old -> DeskJson.changedTerms(body, old));
     }
 
@@ -107,13 +107,14 @@ final class ListingCalls {
 
     CompletableFuture<HttpAnswer> setVenueTerms(HttpCall call) {
         VenueTerms old = named(call, editor.desk());
-        JsonFields body = call.body("finality", "selfTrade", "tick", "messagesPerSec", "queriesPerSec");
+        JsonFields body = call.body("finality", "selfTrade", "tick", "sizeStep", "messagesPerSec", "queriesPerSec");
         VenueTerms terms = old.with(
                         body.choice("finality", old.finality()),
                         body.has("tick") ? body.price("tick") : old.tick(),
                         body.has("messagesPerSec") ? body.count("messagesPerSec") : old.messagesPerSec(),
                         body.has("queriesPerSec") ? body.count("queriesPerSec") : old.queriesPerSec())
-                .with(body.choice("selfTrade", old.selfTrade()));
+                .with(body.choice("selfTrade", old.selfTrade()))
+                .withSizeStep(body.has("sizeStep") ? body.size("sizeStep") : old.sizeStep());
         if (body.has("finality")) {
             guarantees(old.name()).require(terms.finality());
         }

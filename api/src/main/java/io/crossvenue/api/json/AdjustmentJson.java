@@ -12,8 +12,6 @@ public final class AdjustmentJson {
     public static final List<String> FIELDS =
             List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note");
 
-    private static final long CONTRACTS_MAX = Sizes.whole(Terms.SIZE_MAX);
-
     private AdjustmentJson() {}
 
     public static Adjustment read(JsonFields body, String by) {
@@ -22,7 +20,7 @@ public final class AdjustmentJson {
                         body.text("trader"),
                         body.text("contract"),
                         body.text("venue"),
-                        Sizes.of(body.whole("size", -CONTRACTS_MAX, CONTRACTS_MAX)),
+                        body.size("size", -Terms.SIZE_MAX),
                         body.limit("price"),
                         body.has("fee") ? body.micros("fee") : 0,
                         body.has("note") ? body.text("note") : "",

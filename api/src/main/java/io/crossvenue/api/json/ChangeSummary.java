@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.SelfTrade;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeParts;
+import io.crossvenue.core.money.Sizes;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -95,6 +96,7 @@ public final class ChangeSummary {
                                 Dollars.priceText(venue.tick()),
                                 venue.messagesPerSec(),
                                 venue.queriesPerSec())
+                + (venue.sizeStep() == Sizes.ONE ? "" : " in steps of " + Sizes.text(venue.sizeStep()))
                 + (venue.selfTrade() == SelfTrade.CANCEL_NEW ? "" : " " + Words.of(venue.selfTrade()));
     }
 

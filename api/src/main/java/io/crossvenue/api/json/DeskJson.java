@@ -193,6 +193,9 @@ public final class DeskJson {
 
     static void listingTerms(JsonOut out, ListingTerms terms) {
         out.price("tick", terms.tick()).size("minSize", terms.minSize());
+        if (terms.sizeStep() != 0) {
+            out.size("sizeStep", terms.sizeStep());
+        }
         if (!terms.feeParts().equals(FeeParts.NONE)) {
             out.object("ownFee", terms.feeParts(), DeskJson::feeParts);
         }
@@ -210,7 +213,7 @@ public final class DeskJson {
                                         .then(feeParts(
                                                 body.object("fee", List.of("taker", "maker", "roundTo", "rounding"))))
                                 : old.feeParts())
-                .withSizeStep(old.sizeStep());
+                .withSizeStep(body.has("sizeStep") ? body.sizeOrZero("sizeStep") : old.sizeStep());
     }
 
     public static void trader(JsonOut out, Trader trader) {
@@ -242,6 +245,7 @@ public final class DeskJson {
             out.text("name", venue.name())
                     .word("finality", venue.finality())
                     .word("selfTrade", venue.selfTrade())
+                    .size("sizeStep", venue.sizeStep())
                     .price("tick", venue.tick())
                     .number("messagesPerSec", venue.messagesPerSec())
                     .number("queriesPerSec", venue.queriesPerSec())

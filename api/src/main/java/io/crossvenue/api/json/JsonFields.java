@@ -135,11 +135,20 @@ public final class JsonFields {
     }
 
     public long size(String name) {
-        return Sizes.of(whole(name, 1, Sizes.whole(Terms.SIZE_MAX)));
+        return size(name, 1);
     }
 
     public long sizeOrZero(String name) {
-        return Sizes.of(whole(name, 0, Sizes.whole(Terms.SIZE_MAX)));
+        return size(name, 0);
+    }
+
+    /** A number of contracts with up to two decimals, as a size of at least that one. */
+    public long size(String name, long least) {
+        JsonNode value = required(name);
+        if (!value.isNumber()) {
+            throw invalid(path + name + " must be a number" + (value.isTextual() ? ", not a string" : ""));
+        }
+        return Sizes.parse(path + name, number(name, value), least, Terms.SIZE_MAX);
     }
 
     public int price(String name) {

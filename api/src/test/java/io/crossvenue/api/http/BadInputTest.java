@@ -66,11 +66,11 @@ class BadInputTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            100      | "100"                                      | size must be a whole number from 1 to 10000000, not a string
-            100      | 0                                          | size must be a whole number from 1
-            100      | 1.5                                        | size must be a whole number
-            100      | 10000001                                   | size must be a whole number from 1 to 10000000
-            100      | 18446744073709551716                       | size must be a whole number
+            100      | "100"                                      | size must be a number, not a string
+            100      | 0                                          | size must be from 0.01
+            100      | 1.505                                      | size may have at most 2 decimals
+            100      | 10000001                                   | size must be from 0.01 to 10000000
+            100      | 18446744073709551716                       | size must be from 0.01
             100      | 1e999999999                                | size is out of range
             100      | null                                       | size is required
             100      | 100,"size":5                               | Duplicate field 'size'

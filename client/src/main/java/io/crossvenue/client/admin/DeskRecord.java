@@ -3,6 +3,7 @@ package io.crossvenue.client.admin;
 import io.crossvenue.api.http.FillRows;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.io.IOException;
@@ -51,7 +52,7 @@ final class DeskRecord {
                 FillRows.original(row.get("execId")),
                 Words.of(side) + " " + FillRows.original(row.get("symbol")),
                 RecordedFill.Figures.of(
-                        sign * Long.parseLong(row.get("size")),
+                        sign * Sizes.of(new BigDecimal(row.get("size"))),
                         traded.price(Dollars.price("price", new BigDecimal(row.get("price"))), listed),
                         sign * Dollars.micros("fee", new BigDecimal(row.get("fee")))),
                 Words.micros("time", row.get(venuesTime ? "venueAt" : "time")),

@@ -28,7 +28,7 @@ final class FeeOptions {
     @Nullable
     String roundTo;
 
-    @Option(names = "--rounding", paramLabel = "up|down|half-up|half-even", description = "Which way.")
+    @Option(names = "--rounding", paramLabel = "up|down|half-up|half-even|cash", description = "Which way.")
     @Nullable
     String rounding;
 

@@ -7,6 +7,7 @@ import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Printer;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,10 @@ final class ListingCommands {
         @Nullable
         String tick;
 
+        @Option(names = "--size-step", paramLabel = "1|0.1|0.01", description = "Its smallest fill, in contracts.")
+        @Nullable
+        BigDecimal sizeStep;
+
         @Option(names = "--messages-per-sec", description = "Its limit for the whole desk.")
         @Nullable
         Long messagesPerSec;
@@ -67,6 +72,7 @@ final class ListingCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             JsonNode terms = body().put("finality", finality)
                     .put("selfTrade", selfTrade)
+                    .put("sizeStep", sizeStep)
                     .put("tick", tick)
                     .put("messagesPerSec", messagesPerSec)
                     .put("queriesPerSec", queriesPerSec);
@@ -194,7 +200,11 @@ final class ListingCommands {
 
         @Option(names = "--min-size", description = "The least size that the venue rests.")
         @Nullable
-        Long minSize;
+        BigDecimal minSize;
+
+        @Option(names = "--size-step", paramLabel = "CONTRACTS", description = "Its smallest fill; 0 for the venue's.")
+        @Nullable
+        BigDecimal sizeStep;
 
         @Mixin
         FeeOptions fee;
@@ -205,9 +215,9 @@ final class ListingCommands {
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
             Refusal.require(
-                    clear != (tick != null || minSize != null || fee.given()),
-                    "give either --clear, or --tick, --min-size or a part of the fee");
-            ObjectNode terms = body().put("tick", tick).put("minSize", minSize);
+                    clear != (tick != null || minSize != null || sizeStep != null || fee.given()),
+                    "give either --clear, or --tick, --min-size, --size-step or a part of the fee");
+            ObjectNode terms = body().put("tick", tick).put("minSize", minSize).put("sizeStep", sizeStep);
             if (fee.given()) {
                 fee.into(terms.putObject("fee"));
             }
@@ -220,7 +230,7 @@ final class ListingCommands {
                             .section(
                                     "Terms",
                                     saved.path("terms"),
-                                    "venue tick? minSize? taker=fee/taker maker=fee/maker"));
+                                    "venue tick? minSize? sizeStep? taker=fee/taker maker=fee/maker"));
         }
     }
 
@@ -253,7 +263,7 @@ final class ListingCommands {
                         .valueStream()
                         .map(fee -> fee.<ObjectNode>deepCopy().<JsonNode>set("name", venue.path("name"))))
                 .toList();
-        out.table(venues, "name finality selfTrade tick messagesPerSec queriesPerSec")
+        out.table(venues, "name finality selfTrade tick sizeStep messagesPerSec queriesPerSec")
                 .section(
                         "Fees (quadratic, notional, flat)",
                         venues,

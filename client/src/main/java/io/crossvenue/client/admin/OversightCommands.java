@@ -7,6 +7,7 @@ import io.crossvenue.client.trade.OrderList;
 import io.crossvenue.client.trade.OrderView;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +48,7 @@ final class OversightCommands {
             name = "settle",
             description = "End a stuck child on your word. Its order takes no more children, unless you add --route.")
     static final class Settle extends OperatorCommand {
-        private static final Pattern FILL = Pattern.compile("(.+):([0-9]{1,18})@([^:]+):([^:]+)");
+        private static final Pattern FILL = Pattern.compile("(.+):([0-9]{1,18}(?:\\.[0-9]{1,18})?)@([^:]+):([^:]+)");
 
         @Parameters(paramLabel = "CHILD", description = "Its id, as 'admin health' shows it.")
         String childId;
@@ -80,7 +81,7 @@ final class OversightCommands {
                 Refusal.require(parts.matches(), "--fill '" + fill + "' is not EXEC:SIZE@PRICE:FEE");
                 listed.addObject()
                         .put("execId", parts.group(1))
-                        .put("size", Long.parseLong(parts.group(2)))
+                        .put("size", new BigDecimal(parts.group(2)))
                         .put("price", parts.group(3))
                         .put("fee", parts.group(4));
             }

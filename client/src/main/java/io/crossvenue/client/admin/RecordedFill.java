@@ -1,6 +1,7 @@
 package io.crossvenue.client.admin;
 
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,12 +33,12 @@ record RecordedFill(
         ORDER
     }
 
-    /** A size, what it traded for in ten-thousandths of a dollar, and its fee. */
+    /** A size in hundredths of a contract, and what it traded for and its fee in millionths of a dollar. */
     record Figures(long size, long value, long feeMicros) {
         static final Figures NONE = new Figures(0, 0, 0);
 
         static Figures of(long size, int price, long feeMicros) {
-            return new Figures(size, size * price, feeMicros);
+            return new Figures(size, Sizes.valueMicros(price, size), feeMicros);
         }
 
         Figures plus(Figures other) {
@@ -51,8 +52,8 @@ record RecordedFill(
         String describe() {
             String price = size != 0 && value % size == 0
                     ? " at " + Dollars.priceText(value / size)
-                    : " for " + Dollars.moneyText(value * Dollars.MICROS_PER_PRICE_UNIT);
-            return size + price + ", fee " + Dollars.moneyText(feeMicros);
+                    : " for " + Dollars.moneyText(value);
+            return Sizes.text(size) + price + ", fee " + Dollars.moneyText(feeMicros);
         }
     }
 

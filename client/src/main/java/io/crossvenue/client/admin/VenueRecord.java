@@ -11,6 +11,7 @@ import io.crossvenue.client.admin.RecordedFill.Kind;
 import io.crossvenue.config.Numbers;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -33,7 +34,7 @@ final class VenueRecord {
     private static final int MICROS_DIGITS = 16;
 
     /** Far above any fill, and low enough that its value fits a long. */
-    private static final long SIZE_MAX = 1_000_000_000_000L;
+    private static final long SIZE_MAX = Sizes.of(1_000_000_000_000L);
 
     private static final int POLLS = 20;
     private static final long POLL_MILLIS = 50;
@@ -107,11 +108,8 @@ final class VenueRecord {
     }
 
     private static Figures figures(JsonNode line) {
-        BigDecimal size = number(line, "size");
-        Refusal.require(
-                Numbers.isWhole(size, 0, SIZE_MAX), "size must be a whole number, not '" + text(line, "size") + "'");
         return Figures.of(
-                size.longValue(),
+                Sizes.parse("size", number(line, "size"), 0, SIZE_MAX),
                 Dollars.price("price", number(line, "price")),
                 Dollars.micros("fee", number(line, "fee")));
     }

@@ -27,7 +27,7 @@ public final class MarketCommands {
         protected void run(ApiClient api) throws IOException, InterruptedException {
             show(api.ask("/v1/quotes", arguments.body(side)), (out, quote) -> {
                 String why = quote.has("reason") ? " ({reason})" : "";
-                if (quote.path("filled").asLong() == 0) {
+                if (quote.path("filled").asDouble() == 0) {
                     out.line(
                             quote,
                             quote.path("reason").asText().equals("no-liquidity")

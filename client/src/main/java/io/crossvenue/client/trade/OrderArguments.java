@@ -3,6 +3,7 @@ package io.crossvenue.client.trade;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.core.Refusal;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,8 @@ final class OrderArguments {
     @Parameters(paramLabel = "CONTRACT", description = "Its name; see 'contracts'.")
     String contract;
 
-    @Parameters(paramLabel = "SIZE", description = "Whole contracts.")
-    long size;
+    @Parameters(paramLabel = "SIZE", description = "In contracts.")
+    BigDecimal size;
 
     @Parameters(paramLabel = "LIMIT", description = "The worst price in dollars, net of fees, such as 0.53.")
     String limit;

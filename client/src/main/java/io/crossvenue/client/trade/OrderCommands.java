@@ -10,6 +10,7 @@ import io.crossvenue.client.TooLate;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Status;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.UUID;
@@ -71,7 +72,7 @@ public final class OrderCommands {
 
         @Option(names = "--size", description = "The new total, including what has filled.")
         @Nullable
-        Long size;
+        BigDecimal size;
 
         @Option(names = "--limit", description = "The new limit.")
         @Nullable

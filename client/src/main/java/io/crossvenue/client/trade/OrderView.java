@@ -50,7 +50,7 @@ public final class OrderView {
 
     static String progress(JsonNode order) {
         return ", filled {filled} of {size}"
-                + (order.path("filled").asLong() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
+                + (order.path("filled").asDouble() > 0 ? " at {averageNetPrice} net, fees {fees}" : "")
                 + (order.path("corrections").isEmpty()
                                 && order.path("correctionsBefore").asInt() == 0
                         ? ""
@@ -60,7 +60,9 @@ public final class OrderView {
 
     private static String afterCorrections(JsonNode order) {
         return "; after corrections, traded {traded/size}"
-                + (order.at("/traded/size").asLong() > 0 ? " at {traded/averageNetPrice} net, fees {traded/fees}" : "");
+                + (order.at("/traded/size").asDouble() > 0
+                        ? " at {traded/averageNetPrice} net, fees {traded/fees}"
+                        : "");
     }
 
     static void saving(Printer out, JsonNode compared) {

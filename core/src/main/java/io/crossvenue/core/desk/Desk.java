@@ -162,6 +162,7 @@ public final class Desk {
         Desk next = saved().unchecked(revision);
         DeskChanges.each(revision.change(), DeskChange.PutContracts.class)
                 .forEach(put -> next.checkListings(put.contracts()));
+        SizeSteps.check(next, revision.change(), revision.atMicros());
         if (DeskChanges.each(revision.change(), DeskChange.Late.class).findAny().isEmpty()) {
             saved().requireOperatorIn(next);
         }

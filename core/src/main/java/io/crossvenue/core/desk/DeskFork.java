@@ -67,7 +67,8 @@ final class DeskFork {
                         row.pick(VenueTerms::tick),
                         row.pick(VenueTerms::messagesPerSec),
                         row.pick(VenueTerms::queriesPerSec))
-                .with(row.pick(VenueTerms::selfTrade));
+                .with(row.pick(VenueTerms::selfTrade))
+                .withSizeStep(row.pick(VenueTerms::sizeStep));
         // A change of fee holds only what was said, so it is simply made again.
         Desk fees = Desk.EMPTY.recalling(new Revision(0, 0, "", 0, new DeskChange.PutVenues(List.of(merged))));
         for (Revision revision : later) {

@@ -28,7 +28,7 @@ public record ListingRules(
         return new ListingRules(
                 set.tick() != 0 ? set.tick() : venue.tick(),
                 set.sizeStepAt(venue),
-                set.minSize(),
+                Math.max(set.minSize(), set.sizeStepAt(venue)),
                 0,
                 set.feeAt(venue, wallMicros),
                 over(set.feeParts(), venue.possibleFees(wallMicros)),

@@ -91,6 +91,12 @@ public record VenueTerms(
         return this;
     }
 
+    /** The same, for a venue that is not yet in a desk, which checks its fees against its step from then on. */
+    public VenueTerms checkedAsNew() {
+        SizeSteps.check(name, checked(), ListingTerms.NONE, 0);
+        return this;
+    }
+
     public FeeSchedule feeAt(long wallMicros) {
         if (nextFee == null || wallMicros < nextFeeFromMicros) {
             return fee;

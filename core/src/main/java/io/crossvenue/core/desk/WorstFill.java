@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Safety rule 7: a child is admitted by the worst fill that it could get. Fees round on each fill, so that may be a
- * piece of one or two contracts, and it may be at any better price than the child's own: an order that was placed under
+ * piece of one or two steps of size, and it may be at any better price than the child's own: an order that was placed under
  * an earlier tick can rest between two of today's.
  */
 public final class WorstFill {
@@ -59,7 +59,7 @@ public final class WorstFill {
         for (int i = 0; i < fees.size(); i++) {
             FeeSchedule fee = fees.get(i);
             if (resting) {
-                size = fee.sizeWithin(fee.maker(), own, marginMicros(own), size, rules.sizeStep());
+                size = fee.sizeWithin(fee.maker(), own, marginMicros(fee, own), size, rules.sizeStep());
             }
             if (resting && postOnly) {
                 continue;
@@ -68,7 +68,7 @@ public final class WorstFill {
             long steps = Math.min(
                     (side == Side.BUY ? own - 1 : Dollars.ONE - 1 - own) / fillStep,
                     Math.floorDiv(
-                            fee.worstMicros(fee.taker(), rules.sizeStep()) - marginMicros(own),
+                            fee.worstMicros(fee.taker(), rules.sizeStep()) - marginMicros(fee, own),
                             fillStep * Dollars.MICROS_PER_PRICE_UNIT));
             size = size > 0 && steps >= 0 ? takingSize(fee, own, (int) steps, size) : size;
         }
@@ -82,7 +82,7 @@ public final class WorstFill {
     private long takingSize(FeeSchedule fee, int near, int steps, long wanted) {
         int far = better(near, steps * fillStep);
         int dearest = fee.taker().dearestPrice(Math.min(near, far), Math.max(near, far));
-        long size = fee.sizeWithin(fee.taker(), dearest, marginMicros(near), wanted, rules.sizeStep());
+        long size = fee.sizeWithin(fee.taker(), dearest, marginMicros(fee, near), wanted, rules.sizeStep());
         if (size == wanted || steps == 0) {
             return size;
         }
@@ -109,8 +109,9 @@ public final class WorstFill {
         return price - (int) side.cost(by);
     }
 
-    private long marginMicros(int price) {
-        return side.cost(limit - price) * Dollars.MICROS_PER_PRICE_UNIT;
+    private long marginMicros(FeeSchedule fee, int price) {
+        return side.cost(limit - price) * Dollars.MICROS_PER_PRICE_UNIT
+                - fee.lostToCashMicros(side.cost(limit), rules.sizeStep());
     }
 
     private static boolean tradable(int price) {

@@ -11,6 +11,7 @@ import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -101,6 +102,16 @@ final class Admission {
                     RefusalCode.NOT_LISTED,
                     "the listings of " + key.contract()
                             + " have been crossed since they were added; an operator must correct or confirm them");
+        }
+        if (!Sizes.isWhole(terms.size())
+                && !any(
+                        books,
+                        book -> book.state() != Book.State.UNLISTED
+                                && terms.size() % liquidity.rules(book).sizeStep() == 0)) {
+            throw new Refusal(
+                    Kind.INVALID,
+                    "size must be a whole number: no venue that the order may use trades " + Sizes.text(terms.size())
+                            + " of " + key.contract());
         }
         int distance = proposals.ledger().desk().limitsOf(key.trader()).distance();
         if (distance != 0) {

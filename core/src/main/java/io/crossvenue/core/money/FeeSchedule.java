@@ -17,7 +17,7 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
         return this;
     }
 
-    /** The exact fee of one fill. */
+    /** The exact fee of one fill. Where cash is rounded it can depend on the side, and is then the higher of the two. */
     public long feeMicros(FeeRates rates, int price, long size) {
         long each = rates.perContract(price);
         // Whole millionths and whole contracts are multiplied apart from the rest, so that the largest fill cannot
@@ -28,7 +28,16 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
         long micros = Math.floorDiv(each, FINE_PER_MICRO) * contracts
                 + fine / FINE_PER_MICRO
                 + Math.floorDiv(finest, FINEST_PER_MICRO);
-        long rest = Math.floorMod(micros, roundToMicros) * FINEST_PER_MICRO + Math.floorMod(finest, FINEST_PER_MICRO);
+        long beyond = Math.floorMod(finest, FINEST_PER_MICRO);
+        if (rounding != Rounding.CASH) {
+            return rounded(micros, beyond);
+        }
+        long value = Sizes.valueMicros(price, size);
+        return Math.max(rounded(micros + value, beyond) - value, rounded(micros - value, beyond) + value);
+    }
+
+    private long rounded(long micros, long finestBeyond) {
+        long rest = Math.floorMod(micros, roundToMicros) * FINEST_PER_MICRO + finestBeyond;
         return rounding.apply(Math.floorDiv(micros, roundToMicros), rest, roundToMicros * FINEST_PER_MICRO)
                 * roundToMicros;
     }
@@ -46,11 +55,33 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
     }
 
     /**
+     * How much of a limit, for each contract, is lost to the rounding of cash. The smallest fill's cash is a multiple of
+     * {@code roundTo}, so only the last such multiple within the limit counts. A larger fill loses no more.
+     *
+     * @param limitCost a buy's limit, or the negative of a sell's
+     */
+    public long lostToCashMicros(long limitCost, long step) {
+        return rounding == Rounding.CASH
+                ? Math.floorMod(Sizes.valueMicros(limitCost, step), roundToMicros) * Sizes.ONE / step
+                : 0;
+    }
+
+    /** Whether the rounding of a fill of that size can cost a dollar for each contract, so that no limit could be kept. */
+    public boolean swallows(long size) {
+        return roundToMicros >= Sizes.valueMicros(Dollars.ONE, size)
+                && (rounding == Rounding.CASH || (rounding == Rounding.UP && taker.perContractMax() > 0));
+    }
+
+    /**
      * The largest size, up to {@code wanted}, such that no fill of that size or less at this price pays more than
      * {@code marginMicros} for each contract. Fills, {@code wanted} and the result are multiples of {@code step}.
+     * Where cash is rounded, the margin must leave out {@link #lostToCashMicros}.
      */
     public long sizeWithin(FeeRates rates, int price, long marginMicros, long wanted, long step) {
         long room = marginMicros * FINE_PER_MICRO - rates.perContract(price);
+        if (rounding == Rounding.CASH) {
+            return room >= 0 ? wanted : 0;
+        }
         // Rounding adds less than roundTo to a fill, and from this size on the room alone covers that.
         long toCheck = room > 0 ? Math.min(wanted, roundToMicros * FINEST_PER_MICRO / room) : wanted;
         for (long size = step; size <= toCheck; size += step) {
@@ -58,7 +89,8 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
                 return size - step;
             }
             // From an even multiple of roundTo the pattern repeats, with at least as much room as before.
-            if (room >= 0 && marginMicros * size % (2 * roundToMicros * Sizes.ONE) == 0) {
+            // Rounded up, a fill never pays more than its pieces would, so the smallest settles it.
+            if (rounding == Rounding.UP || (room >= 0 && marginMicros * size % (2 * roundToMicros * Sizes.ONE) == 0)) {
                 break;
             }
         }

@@ -6,12 +6,15 @@ public enum Rounding {
     DOWN,
     /** A tie goes away from zero. */
     HALF_UP,
-    HALF_EVEN;
+    HALF_EVEN,
+
+    /** The fee is raised until the fill's whole cash movement, its price and its fee together, is a multiple. */
+    CASH;
 
     /** Rounds {@code floor + rest / whole}, where {@code 0 <= rest < whole}. */
     long apply(long floor, long rest, long whole) {
         boolean up = switch (this) {
-            case UP -> rest > 0;
+            case UP, CASH -> rest > 0;
             case DOWN -> false;
             case HALF_UP -> 2 * rest > whole || (2 * rest == whole && floor >= 0);
             case HALF_EVEN -> 2 * rest > whole || (2 * rest == whole && (floor & 1) != 0);

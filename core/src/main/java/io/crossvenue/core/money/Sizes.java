@@ -47,6 +47,14 @@ public final class Sizes {
         return Dollars.scaled(field, contracts, DECIMALS);
     }
 
+    /** The same, within bounds that are sizes. */
+    public static long parse(String field, BigDecimal contracts, long least, long most) {
+        if (contracts.compareTo(decimal(least)) < 0 || contracts.compareTo(decimal(most)) > 0) {
+            throw new Refusal(Refusal.Kind.INVALID, field + " must be from " + text(least) + " to " + text(most));
+        }
+        return parse(field, contracts);
+    }
+
     /** In contracts, with no decimals if it is whole, and no trailing zero. */
     public static String text(long size) {
         return isWhole(size) ? Long.toString(size / ONE) : decimal(size).toPlainString();
@@ -66,9 +74,7 @@ public final class Sizes {
 
     /** Refuses a step that orders cannot be routed in. */
     public static void checkStep(long step) {
-        Refusal.require(
-                step == ONE,
-                "sizeStep must be 1: this release does not route to venues that fill fractions of a contract");
+        Refusal.require(step == ONE || step == 10 || step == 1, "sizeStep must be 1, 0.1 or 0.01");
     }
 
     /** The largest multiple of the step that is no more than the size. */

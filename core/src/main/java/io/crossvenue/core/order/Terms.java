@@ -42,8 +42,9 @@ public record Terms(
     }
 
     static void checkSize(long size) {
-        Refusal.require(size >= Sizes.ONE && size <= SIZE_MAX, "size must be from 1 to " + Sizes.text(SIZE_MAX));
-        Refusal.require(Sizes.isWhole(size), "size must be a whole number of contracts");
+        if (size < 1 || size > SIZE_MAX) {
+            throw new Refusal(Refusal.Kind.INVALID, "size must be from 0.01 to " + Sizes.text(SIZE_MAX));
+        }
     }
 
     /** A buy may offer 1 and a sell may ask 0, so that the last tick can be reached where its fee rounds up. */

@@ -33,7 +33,7 @@ public record ListingState(
                 book.state(),
                 book.feed().halted(),
                 rules.tick(),
-                Math.max(rules.sizeStep(), rules.minRestingSize()),
+                rules.minRestingSize(),
                 unknown);
     }
 }

@@ -44,7 +44,27 @@ public final class Planner {
         return Offer.surplusMicros(rounded, terms) > Offer.surplusMicros(plain, terms) ? rounded : plain;
     }
 
+    /**
+     * A fraction that is taken on one venue leaves a fraction of the order, which the other venues may not trade. The order then
+     * gives up the first, if that lets it fill more.
+     */
     private static List<Offer> split(List<Offer> offers, long size, CostEach costEach) {
+        List<Offer> legs = cheapestFirst(offers, size, costEach);
+        long taken = Offer.size(legs);
+        if (Sizes.isWhole(size - taken) || size - taken > Sizes.ONE) {
+            return legs;
+        }
+        List<Offer> fine =
+                legs.stream().filter(leg -> leg.rules().sizeStep() < Sizes.ONE).toList();
+        List<Offer> fitted = cheapestFirst(fine, Offer.size(fine) + size - taken - Sizes.ONE, costEach);
+        List<Offer> whole = offers.stream()
+                .filter(offer -> offer.rules().sizeStep() == Sizes.ONE)
+                .toList();
+        fitted.addAll(cheapestFirst(whole, size - Offer.size(fitted), costEach));
+        return Offer.size(fitted) > taken ? fitted : legs;
+    }
+
+    private static List<Offer> cheapestFirst(List<Offer> offers, long size, CostEach costEach) {
         int[] next = new int[offers.size()];
         int[] legOf = new int[offers.size()];
         List<Offer> legs = new ArrayList<>(2);

@@ -67,7 +67,7 @@ public final class ClientRecord {
                 .key(order)
                 .word("side", terms.side())
                 .text("contract", order.contract())
-                .value("size", Sizes.whole(terms.size()))
+                .size("size", terms.size())
                 .text("limit", Dollars.priceText(terms.limit()))
                 .word("timeInForce", terms.timeInForce())
                 .flag("timed", order.timed())
@@ -115,10 +115,10 @@ public final class ClientRecord {
         begin(t, "report")
                 .text("orderId", order.orderId())
                 .word("status", order.status())
-                .value("filled", order.filled());
+                .size("filled", order.filled());
         OrderUpdate.Corrected corrected = order.corrected();
         if (corrected.corrections() > 0) {
-            value("corrections", corrected.corrections()).value("sizeChange", corrected.sizeChange());
+            value("corrections", corrected.corrections()).size("sizeChange", corrected.sizeChange());
             money("tradedValue", order.traded().value())
                     .money("tradedFees", order.traded().fees());
         }
@@ -183,6 +183,11 @@ public final class ClientRecord {
 
     private ClientRecord value(String name, long value) {
         named(name).append(value);
+        return this;
+    }
+
+    private ClientRecord size(String name, long size) {
+        named(name).append(Sizes.text(size));
         return this;
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.lab.load;
 
 import io.crossvenue.api.fix.report.ExecutionReport;
 import io.crossvenue.api.fix.report.Trade;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.fix.FixFields;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class FixBlotter {
     private static final int FINISHED_REMEMBERED = 256;
+    private static final int HUNDREDTHS = 2;
     private static final int MICROS = 6;
 
     private final Map<String, Booked> open = new HashMap<>();
@@ -33,7 +35,7 @@ final class FixBlotter {
     OrderUpdate stated(FixFields report) {
         return corrected.containsKey(report.text(Tag.ORDER_ID))
                 ? null
-                : heard(report, report.number(Tag.CUM_QTY), byAverage(report));
+                : heard(report, report.decimal(Tag.CUM_QTY, HUNDREDTHS), byAverage(report));
     }
 
     /** Returns the order's state after this event, or null if the event was booked before. */
@@ -56,8 +58,9 @@ final class FixBlotter {
         }
         booked.paused = isPaused(report, booked.paused);
         if (report.has(Tag.LAST_QTY)) {
-            booked.filled += report.number(Tag.LAST_QTY);
-            booked.value += report.number(Tag.LAST_QTY) * report.decimal(Tag.LAST_PX, MICROS);
+            booked.filled += report.decimal(Tag.LAST_QTY, HUNDREDTHS);
+            booked.value +=
+                    Sizes.totalMicros(report.decimal(Tag.LAST_PX, MICROS), report.decimal(Tag.LAST_QTY, HUNDREDTHS));
             booked.fees += report.decimal(Tag.COMMISSION, MICROS);
         }
         OrderUpdate heard = heard(report, booked.filled, new OrderUpdate.Money(booked.value, booked.fees));
@@ -85,19 +88,20 @@ final class FixBlotter {
     /** CumQty is net of corrections, and the record's filled size is not. */
     private OrderUpdate correct(String orderId, FixFields report) {
         long change = switch (report.character(Tag.EXEC_TYPE)) {
-            case 'H' -> -report.number(Tag.LAST_QTY);
-            case 'F' -> report.number(Tag.LAST_QTY);
+            case 'H' -> -report.decimal(Tag.LAST_QTY, HUNDREDTHS);
+            case 'F' -> report.decimal(Tag.LAST_QTY, HUNDREDTHS);
             default -> 0;
         };
         OrderUpdate.Corrected now =
                 corrected.getOrDefault(orderId, OrderUpdate.Corrected.NOTHING).plus(report.text(Tag.EXEC_ID), change);
         corrected.put(orderId, now);
-        return heard(report, report.number(Tag.CUM_QTY) - now.sizeChange(), OrderUpdate.Money.UNKNOWN);
+        return heard(report, report.decimal(Tag.CUM_QTY, HUNDREDTHS) - now.sizeChange(), OrderUpdate.Money.UNKNOWN);
     }
 
     /** Net of corrections. No field gives an order's fees. */
     private static OrderUpdate.Money byAverage(FixFields report) {
-        return new OrderUpdate.Money(report.number(Tag.CUM_QTY) * report.decimal(Tag.AVG_PX, MICROS), null);
+        return new OrderUpdate.Money(
+                Sizes.totalMicros(report.decimal(Tag.AVG_PX, MICROS), report.decimal(Tag.CUM_QTY, HUNDREDTHS)), null);
     }
 
     private OrderUpdate heard(FixFields report, long filled, OrderUpdate.Money paid) {

@@ -98,7 +98,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                         clientOrderId,
                         orderId,
                         Status.valueOf(status.toUpperCase(Locale.ROOT)),
-                        Sizes.whole(paid.size()),
+                        paid.size(),
                         corrected,
                         OrderUpdate.Money.of(side, paid),
                         OrderUpdate.Money.of(side, traded));
@@ -142,7 +142,7 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
                 switch (key) {
                     case "kind" -> kind = json.getText();
                     case "id" -> id = json.getText();
-                    case "size" -> size = json.getLongValue();
+                    case "size" -> size = Sizes.of(json.getDecimalValue());
                     case "byHand" -> corrected = json.getBooleanValue() ? corrected.settledByHand() : corrected;
                     default -> json.skipChildren();
                 }

@@ -18,7 +18,8 @@ final class Hardships {
         FAR_VENUES_IN_A_RUNNING_MARKET(0.08),
         TIGHT_LIMITS_BESIDE_A_STANDING_BOOK(0.04),
         CANCEL_ON_DISCONNECT(0.04),
-        CANCEL_BY_HAND(0.08);
+        CANCEL_BY_HAND(0.08),
+        FRACTIONS(0.2);
 
         private final double shareOfSeeds;
 
@@ -57,11 +58,18 @@ final class Hardships {
             case TIGHT_LIMITS_BESIDE_A_STANDING_BOOK -> tightenLimits();
             case CANCEL_ON_DISCONNECT -> disconnect();
             case CANCEL_BY_HAND -> cancelByHand();
+            case FRACTIONS -> someVenues().forEach(this::fillFractions);
         }
     }
 
     private void lagReports(String venue) {
         set(venue, "reportLagMs", pick(5, 30, 60, 150));
+    }
+
+    private void fillFractions(String venue) {
+        set(venue, "sizeStep", "'0.01'");
+        set(venue, "fee.roundTo", pick("'0.0001'", "'0.000001'"));
+        set(venue, "fee.rounding", pick("cash", "cash", "up", "half-even"));
     }
 
     private void showPhantoms() {

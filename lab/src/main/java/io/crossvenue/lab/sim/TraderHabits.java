@@ -131,7 +131,7 @@ final class TraderHabits implements FrontDialer.Habits {
                 order.key().clientOrderId(),
                 order.id(),
                 reduced ? Status.CANCELLED : order.status(),
-                Sizes.whole(order.filled()),
+                order.filled(),
                 corrected(order),
                 inYes(order, new Traded(order.filled(), order.feesMicros(), order.averageNetMicros())),
                 inYes(order, order.traded()));
@@ -148,7 +148,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private static OrderUpdate.Corrected corrected(Order order) {
         OrderUpdate.Corrected all = OrderUpdate.Corrected.NOTHING;
         for (Correction each : order.corrections()) {
-            all = all.plus(each.id(), Sizes.whole(each.sizeChange()));
+            all = all.plus(each.id(), each.sizeChange());
         }
         return order.children().stream().anyMatch(Child::settledByHand) ? all.settledByHand() : all;
     }

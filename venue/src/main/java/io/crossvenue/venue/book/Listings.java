@@ -32,8 +32,8 @@ public final class Listings {
             }
         }
 
-        public long chargeMicros(Fee usualFee, int price, long size, boolean asMaker) {
-            return Objects.requireNonNullElse(fee, usualFee).chargeMicros(price, size, asMaker);
+        public long chargeMicros(Fee usualFee, int price, long size, boolean asMaker, boolean buy) {
+            return Objects.requireNonNullElse(fee, usualFee).chargeMicros(price, size, asMaker, buy);
         }
 
         public ListedTerms published() {

@@ -25,17 +25,21 @@ public record Fee(
     }
 
     /** One fill's fee in millionths of a dollar, for a price in ten-thousandths and a size in hundredths. A rebate is negative. */
-    public long chargeMicros(int price, long size, boolean asMaker) {
+    public long chargeMicros(int price, long size, boolean asMaker, boolean buy) {
         Terms terms = asMaker ? maker : taker;
         BigDecimal p = BigDecimal.valueOf(price, 4);
+        BigDecimal paid =
+                rounding == Rounding.CASH ? BigDecimal.valueOf(price * (buy ? size : -size), 6) : BigDecimal.ZERO;
         return terms.quadratic
                 .multiply(BigDecimal.ONE.subtract(p))
                 .add(terms.notional)
                 .multiply(p)
                 .add(terms.flat)
                 .multiply(Quantities.contracts(size))
+                .add(paid)
                 .divide(roundTo, 0, rounding.mode())
                 .multiply(roundTo)
+                .subtract(paid)
                 .movePointRight(6)
                 .longValueExact();
     }
@@ -69,11 +73,15 @@ public record Fee(
         @JsonProperty("half-up")
         HALF_UP,
         @JsonProperty("half-even")
-        HALF_EVEN;
+        HALF_EVEN,
+
+        /** The price and the fee together are rounded against the desk. */
+        @JsonProperty("cash")
+        CASH;
 
         public RoundingMode mode() {
             return switch (this) {
-                case UP -> RoundingMode.CEILING;
+                case UP, CASH -> RoundingMode.CEILING;
                 case DOWN -> RoundingMode.FLOOR;
                 case HALF_UP -> RoundingMode.HALF_UP;
                 case HALF_EVEN -> RoundingMode.HALF_EVEN;

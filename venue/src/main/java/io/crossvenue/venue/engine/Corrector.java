@@ -69,7 +69,12 @@ final class Corrector {
         int price = fill.price() + (child.order().buy() ? -CENT : CENT);
         Listings.Terms terms = books.listings().of(child.contract());
         if (terms.validPrice(price)) {
-            long feeMicros = terms.chargeMicros(context.settings().fee(), price, fill.size(), fill.maker());
+            long feeMicros = terms.chargeMicros(
+                    context.settings().fee(),
+                    price,
+                    fill.size(),
+                    fill.maker(),
+                    child.order().buy());
             if (feeMicros - fill.feeMicros() <= CENT * MICROS_PER_PRICE_UNIT * fill.size() / Quantities.ONE) {
                 later(
                         child,

@@ -323,7 +323,12 @@ public final class Engine {
     private void filled(VenueChild child, int price, long size, boolean maker) {
         long feeMicros = books.listings()
                 .of(child.contract())
-                .chargeMicros(context.settings().fee(), price, size, maker);
+                .chargeMicros(
+                        context.settings().fee(),
+                        price,
+                        size,
+                        maker,
+                        child.order().buy());
         VenueFill fill = new VenueFill(++lastFill, context.clock().now(), price, size, feeMicros, maker);
         child.history().add(fill);
         finished.traded(child, fill);
@@ -352,7 +357,8 @@ public final class Engine {
                         context.settings().fee(),
                         child.order().price(),
                         child.history().left(),
-                        false);
+                        false,
+                        child.order().buy());
     }
 
     private void corrected(VenueChild child, Reply.Trade trade) {

@@ -104,11 +104,12 @@ public final class StandingPrices implements BookSide.Watcher {
     }
 
     /** The desk knows the venue's schedule, and holds a child to that as well as to its listing's. */
-    private long worstFee(Listings.Terms terms, int price) {
+    private long worstFee(Listings.Terms terms, int price, boolean bid) {
         Fee usual = context.settings().fee();
         long worst = 0;
         for (long size = books.step(); size <= SMALL_FILL_STEPS_MAX * books.step(); size += books.step()) {
-            long fee = Math.max(usual.chargeMicros(price, size, false), terms.chargeMicros(usual, price, size, false));
+            long fee = Math.max(
+                    usual.chargeMicros(price, size, false, !bid), terms.chargeMicros(usual, price, size, false, !bid));
             worst = Math.max(worst, (fee * Quantities.ONE + size - 1) / size);
         }
         return worst;
@@ -126,13 +127,13 @@ public final class StandingPrices implements BookSide.Watcher {
         boolean bid = index % 2 == 0;
         // A child may fill at a better price, where the fee can round up.
         int better = Math.max(1, Math.min(Books.DOLLAR - 1, best.price + (bid ? CENT : -CENT)));
-        long worstFee = Math.max(worstFee(terms, best.price), worstFee(terms, better));
+        long worstFee = Math.max(worstFee(terms, best.price, bid), worstFee(terms, better, bid));
         recorder.best(new Stood(
                 context.config().contractName(contract),
                 bid,
                 best.price,
                 best.leastSize,
-                terms.chargeMicros(usual, best.price, LARGE_FILL_CONTRACTS * Quantities.ONE, false)
+                terms.chargeMicros(usual, best.price, LARGE_FILL_CONTRACTS * Quantities.ONE, false, !bid)
                         / LARGE_FILL_CONTRACTS,
                 worstFee,
                 best.recordedUntilMicros,

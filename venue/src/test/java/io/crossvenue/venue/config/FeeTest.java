@@ -33,7 +33,7 @@ class FeeTest {
         Fee fee = Configs.read(
                 "{taker: {%s: '%s'}, roundTo: '0.01', rounding: '%s'}".formatted(term, rate, rounding), Fee.class);
 
-        assertThat(fee.chargeMicros(price, 100_00, false)).isEqualTo(cents * 10_000);
-        assertThat(fee.chargeMicros(price, 100_00, true)).isZero();
+        assertThat(fee.chargeMicros(price, 100_00, false, true)).isEqualTo(cents * 10_000);
+        assertThat(fee.chargeMicros(price, 100_00, true, true)).isZero();
     }
 }

@@ -62,7 +62,7 @@ public record OrderFields(
         return new Terms(
                         buyOrSell(),
                         yesOrNo(),
-                        wholeSize(),
+                        hundredths(),
                         limitPrice(),
                         lasting,
                         expireAtMicros,
@@ -111,7 +111,7 @@ public record OrderFields(
     }
 
     private Amendment amendment(String id, long busted) {
-        return new Amendment(id, size == null ? 0 : wholeSize() + busted, limitPrice(), limit != null);
+        return new Amendment(id, size == null ? 0 : hundredths() + busted, limitPrice(), limit != null);
     }
 
     private static void keep(String field, boolean same) {
@@ -144,16 +144,8 @@ public record OrderFields(
         throw new Refusal(Refusal.Kind.INVALID, "TimeInForce(59) must be 1 (GTC), 3 (IOC) or 6 (GTD)");
     }
 
-    private long wholeSize() {
-        if (size == null) {
-            return 0;
-        }
-        Refusal.require(
-                size.signum() > 0
-                        && size.stripTrailingZeros().scale() <= 0
-                        && size.compareTo(Sizes.decimal(Terms.SIZE_MAX)) <= 0,
-                "OrderQty(38) must be a whole number from 1 to " + Sizes.text(Terms.SIZE_MAX));
-        return Sizes.of(size);
+    private long hundredths() {
+        return size == null ? 0 : Sizes.parse("OrderQty(38)", size, 1, Terms.SIZE_MAX);
     }
 
     private int limitPrice() {

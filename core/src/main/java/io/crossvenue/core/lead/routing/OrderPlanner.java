@@ -218,7 +218,7 @@ final class OrderPlanner {
         RestingPlacement.Place place = resting.place(
                 order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));
         if (place != null) {
-            steps.add(new PlanStep.Rest(place.book(), place.price(), size));
+            steps.add(new PlanStep.Rest(place.book(), place.price(), place.size()));
         } else if (!withdrawn && resting.place(order, size, usable) == null) {
             // An order that lacks only the time to rest has no trouble to show.
             steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, usable)));

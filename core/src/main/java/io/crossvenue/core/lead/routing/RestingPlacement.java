@@ -8,6 +8,7 @@ import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
@@ -31,8 +32,8 @@ public final class RestingPlacement {
 
     private final Liquidity liquidity;
 
-    /** A price at a venue, in the order's outcome. */
-    public record Place(Book book, int price) {}
+    /** A price at a venue, in the order's outcome, and the size that can rest there. */
+    public record Place(Book book, int price, long size) {}
 
     /** How a resting child's price compares with the boldest that its limit allows. */
     enum Price {
@@ -48,7 +49,10 @@ public final class RestingPlacement {
         this.liquidity = liquidity;
     }
 
-    /** The venue where the order stands furthest ahead of the others on its side, if it can rest anywhere. */
+    /**
+     * The venue where the order stands furthest ahead of the others on its side, if it can rest anywhere. If no venue takes the
+     * size with its fraction of a contract, the whole contracts rest and the fraction waits.
+     */
     public @Nullable Place place(Order order, long size, Predicate<Book> usable) {
         Place best = null;
         long bestLead = Long.MIN_VALUE;
@@ -58,11 +62,13 @@ public final class RestingPlacement {
                     : 0;
             long lead = price == 0 ? Long.MIN_VALUE : leadMicros(order.terms(), book, price);
             if (lead > bestLead) {
-                best = new Place(book, price);
+                best = new Place(book, price, size);
                 bestLead = lead;
             }
         }
-        return best;
+        return best == null && size > Sizes.ONE && !Sizes.isWhole(size)
+                ? place(order, Sizes.roundDown(size, Sizes.ONE), usable)
+                : best;
     }
 
     /** Why {@link #place} found none. */

@@ -1,0 +1,87 @@
+package io.crossvenue.core.lead;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.FeeParts;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.venue.VenueOrder;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Venue A fills hundredths of a contract, and B only whole ones. */
+class FractionsTest {
+    private static final VenueTerms FINE =
+            new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, Fees.FREE).withSizeStep(1);
+    private final TestShard shard = new TestShard(FINE, Outcome.YES);
+
+    @Test
+    void theFractionThatIsLeftGoesToTheVenueThatTradesIt() {
+        shard.market.feed("A").level(0, false, 4_900, 30_37);
+        shard.a.asks(5_100, 500);
+        shard.b.asks(5_000, 500);
+
+        shard.buy(TimeInForce.IOC);
+
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(31_00);
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(69_00);
+    }
+
+    @Test
+    void aFractionIsLeftAloneIfTakingItWouldLeaveTheOrderShort() {
+        shard.market.feed("A").level(0, false, 4_900, 30_37);
+        shard.b.asks(5_000, 500);
+
+        shard.buy(TimeInForce.IOC);
+
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(30_00);
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(70_00);
+    }
+
+    @Test
+    void aFractionRestsOnlyWhereItFitsAndItsWholeContractsMoveIfThatVenueCloses() {
+        shard.a.shows(true, 4_900, 10);
+        long order = shard.submit(new Terms(Side.BUY, Outcome.YES, 12_37, 5_200, TimeInForce.GTC, 0));
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(12_37);
+        shard.a.reports(ChildState.WORKING, 0);
+
+        shard.market.feed("A").reset(0, Book.State.UNLISTED);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(600);
+
+        assertThat(shard.b.orders).extracting(VenueOrder::sizeHundredths).containsExactly(12_00L);
+        assertThat(shard.order(order).free()).isEqualTo(37);
+    }
+
+    @Test
+    void anOrderForAFractionIsRefusedIfNoVenueTradesOne() {
+        shard.change(new DeskChange.PutVenues(List.of(FINE.withSizeStep(Sizes.ONE))));
+
+        assertThatThrownBy(() -> shard.submit(new Terms(Side.BUY, Outcome.YES, 1_50, 5_200, TimeInForce.IOC, 0)))
+                .hasMessageContaining("size must be a whole number");
+    }
+
+    @Test
+    void aFeeThatWouldSwallowTheSmallestFillIsRefused() {
+        FeeSchedule cents = new FeeSchedule(new FeeRates(70_000, 0, 0), FeeRates.FREE, 10_000, Rounding.UP);
+        Revision revision =
+                new Revision(2, 0, "ops", 1, new DeskChange.AnnounceFee("A", FeeParts.all(cents), 9_000_000));
+
+        assertThatThrownBy(() -> shard.ledger.desk().after(revision))
+                .hasMessageContaining("no child could keep its limit");
+    }
+}
