@@ -1,5 +1,6 @@
 package io.crossvenue.server;
 
+import io.crossvenue.client.trade.PositionsCommand;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
@@ -53,6 +54,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
             CancelOrdersCommand.class,
             LeaseCommand.class,
             ListCommand.class,
+PositionsCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
             ExportCommand.class,

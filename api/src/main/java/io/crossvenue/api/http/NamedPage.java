@@ -35,7 +35,7 @@ record NamedPage<T>(List<T> rows, @Nullable String nextCursor) {
     }
 
     /** A name can hold a plus sign, which a query would turn into a space, so a cursor is in hexadecimal. */
-    private static String keyIn(String cursor) {
+    static String keyIn(String cursor) {
         try {
             return new String(HexFormat.of().parseHex(cursor), UTF_8);
         } catch (IllegalArgumentException e) {

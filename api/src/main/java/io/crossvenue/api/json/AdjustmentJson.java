@@ -10,7 +10,7 @@ import java.util.List;
 /** Adjustments to positions, as operators send and see them. */
 public final class AdjustmentJson {
     public static final List<String> FIELDS =
-            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note");
+            List.of("id", "trader", "contract", "venue", "size", "price", "fee", "note", "carried");
 
     private AdjustmentJson() {}
 
@@ -24,8 +24,7 @@ public final class AdjustmentJson {
                         body.limit("price"),
                         body.has("fee") ? body.micros("fee") : 0,
                         body.has("note") ? body.text("note") : "",
-                        by,
-                        0)
+                        by, 0, body.has("carried") && body.flag("carried"))
                 .checked();
         Refusal.require(
                 Math.abs(adjustment.feeMicros()) <= Sizes.valueMicros(Dollars.ONE, Math.abs(adjustment.size())),
@@ -47,5 +46,8 @@ public final class AdjustmentJson {
                 .price("price", adjustment.price())
                 .money("fee", adjustment.feeMicros())
                 .text("note", adjustment.note());
+if (adjustment.carried()) {
+out.flag("carried", true);
+}
     }
 }

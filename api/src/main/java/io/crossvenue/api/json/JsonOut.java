@@ -1,5 +1,6 @@
 package io.crossvenue.api.json;
 
+import java.util.Map;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.vertx.core.buffer.Buffer;
@@ -88,7 +89,19 @@ public final class JsonOut {
         return this;
     }
 
-    public JsonOut millis(String name, long micros) {
+    /** An object with a size under each key. The keys may be users' text. */
+public JsonOut sizes(String name, Map<String, Long> sizes) {
+field(name).mark('{');
+sizes.forEach((key, size) -> {
+json.separate();
+json.quoted(key);
+json.mark(':');
+json.plain(Sizes.text(size));
+});
+return closed('}');
+}
+
+public JsonOut millis(String name, long micros) {
         field(name).plain(BigDecimal.valueOf(micros, 3).toString());
         return this;
     }

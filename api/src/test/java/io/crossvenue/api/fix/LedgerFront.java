@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -609,6 +610,16 @@ final class LedgerFront implements Front {
     }
 
     @Override
+public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+throw new UnsupportedOperationException();
+}
+
+@Override
+public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+throw new UnsupportedOperationException();
+}
+
+@Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         throw new UnsupportedOperationException();
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -336,6 +337,16 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+return refuse(Refusal.Kind.UNAVAILABLE);
+}
+
+@Override
+public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+return refuse(Refusal.Kind.UNAVAILABLE);
+}
+
+@Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

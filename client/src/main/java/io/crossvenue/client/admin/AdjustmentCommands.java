@@ -19,7 +19,7 @@ final class AdjustmentCommands {
 
     @Command(
             name = "adjust",
-            description = "Book an opening position, half of a transfer, or a repair. Position limits count it.")
+            description = "Book an opening position, half of a transfer, or a repair. TraderPosition limits count it.")
     static final class Book extends OperatorCommand {
         @Parameters(index = "0", paramLabel = "TRADER", description = "Whose position it is.")
         String trader;
@@ -46,7 +46,10 @@ final class AdjustmentCommands {
         @Nullable
         String fee;
 
-        @Option(names = "--note", description = "Why it is needed.")
+        @Option(names = "--carried", description = "Give this venue and cost to size that an upgrade carried over. The total stays.")
+boolean carried;
+
+@Option(names = "--note", description = "Why it is needed.")
         @Nullable
         String note;
 
@@ -58,7 +61,7 @@ final class AdjustmentCommands {
                     .put("venue", venue)
                     .put("size", size)
                     .put("price", price)
-                    .put("fee", fee)
+                    .put("fee", fee).put("carried", carried)
                     .put("note", note);
             show(
                     api.call("POST", admin("adjustments"), adjustment),

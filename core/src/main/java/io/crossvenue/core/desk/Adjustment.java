@@ -12,6 +12,7 @@ import io.crossvenue.core.Refusal;
  * @param price of YES
  * @param by the operator
  * @param atMicros 0 until the desk has booked it
+ * @param carried it gives a venue and a cost to size that an upgrade carried over, and so leaves the total as it is
  */
 public record Adjustment(
         String id,
@@ -23,10 +24,14 @@ public record Adjustment(
         long feeMicros,
         String note,
         String by,
-        long atMicros) {
+        long atMicros, boolean carried) {
     private static final int NOTE_LENGTH_MAX = 300;
 
-    /** Throws a {@link Refusal} unless it is valid as input. */
+    public Adjustment(String id, String trader, String contract, String venue, long size, int price, long feeMicros, String note, String by, long atMicros) {
+this(id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, false);
+}
+
+/** Throws a {@link Refusal} unless it is valid as input. */
     public Adjustment checked() {
         Names.check("id", id);
         Refusal.require(size != 0, "size must not be 0; it is negative for a sale");
@@ -39,6 +44,6 @@ public record Adjustment(
     }
 
     Adjustment booked(String operator, long micros) {
-        return new Adjustment(id, trader, contract, venue, size, price, feeMicros, note, operator, micros);
+        return new Adjustment(id, trader, contract, venue, size, price, feeMicros, note, operator, micros, carried);
     }
 }

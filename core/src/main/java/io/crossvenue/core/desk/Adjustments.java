@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -39,11 +40,16 @@ public final class Adjustments {
         return byId.size() == 0
                 ? 0
                 : at(position(contract, trader)).stream()
-                        .mapToLong(Adjustment::size)
+                        .filter(adjustment -> !adjustment.carried()).mapToLong(Adjustment::size)
                         .sum();
     }
 
-    /** Whether the change books only what has been booked. */
+    /** Those that the other version lacks or has with other terms, oldest first. It is quick if the two differ in few. */
+public List<Adjustment> notIn(Adjustments other) {
+return byId.differences(other.byId).stream().flatMap(id -> Stream.ofNullable(get(id))).sorted(Comparator.comparingLong(Adjustment::atMicros)).toList();
+}
+
+/** Whether the change books only what has been booked. */
     public boolean repeatedBy(DeskChange change) {
         return change instanceof DeskChange.Adjust adjust
                 && adjust.rows().stream().allMatch(asked -> {

@@ -25,7 +25,13 @@ public final class ContractEnds {
         return Objects.requireNonNullElse(resolutions.get(contract), Resolution.NONE);
     }
 
-    /** The names of the contracts that have a result on any venue. */
+    /** The same, also of a contract that has retired, while its name is taken. */
+public Resolution lastResults(String contract) {
+Retired gone = retired(contract);
+return gone == null ? resolution(contract) : gone.results();
+}
+
+/** The names of the contracts that have a result on any venue. */
     public Iterator<String> resolved() {
         return resolutions.values().stream()
                 .map(resolution -> resolution.words().get(0).contract())
@@ -71,7 +77,7 @@ public final class ContractEnds {
         for (Retired name : names) {
             if (retired(name.contract()) == null) {
                 dropped.put(name.contract(), null);
-                added.put(name.contract(), name.atMicros() == 0 ? new Retired(name.contract(), atMicros) : name);
+                added.put(name.contract(), name.atMicros() == 0 ? new Retired(name.contract(), atMicros, resolution(name.contract())) : name);
             }
         }
         return new ContractEnds(resolutions.with(dropped), retired.with(added));

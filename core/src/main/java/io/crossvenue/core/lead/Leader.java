@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
@@ -184,6 +185,7 @@ public final class Leader {
             new MarketMemory(proposals, liquidity, time).start();
             proposals.propose(new DeskCommand.SliceKills(true));
             proposals.propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
+proposals.propose(new PositionCommand.BeginPositions(shards));
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {
@@ -333,7 +335,12 @@ public final class Leader {
         return liquidity.restingSizes.of(contract, wallMicros, committed);
     }
 
-    /** Listings whose venues do not know their symbols, where that looks like a mistake. */
+    /** See {@link MarkPrice}. A standby knows it too. */
+public long markMicros(String contract, long wallMicros) {
+return MarkPrice.micros(liquidity, contract, ownSizes(contract, wallMicros));
+}
+
+/** Listings whose venues do not know their symbols, where that looks like a mistake. */
     public Stream<ListingState> unknownSymbols() {
         return ahead().desk().venues().stream()
                 .flatMap(venue -> liquidity.unlisted(venue.name()))

@@ -29,7 +29,7 @@ public sealed interface Command
                 CorrectionCommand,
                 DeskCommand,
                 HistoryCommand,
-                OrderEdit,
+                OrderEdit,PositionCommand,
                 SessionCommand,
                 TombstoneReplay.Logged,
                 ShardCommand {
@@ -110,7 +110,7 @@ public sealed interface Command
      * What the archive said of a request.
      *
      * @param through the archive's position when it was found not to hold the request's id
-     * @param holding the trader's, if a position limit applies
+     * @param holding the trader's, if a position limit applies and the ledger's positions are not yet complete
      */
     record Checked(long through, Holding holding) {}
 }

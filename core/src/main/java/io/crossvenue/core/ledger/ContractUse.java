@@ -10,7 +10,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
-/** Who still holds or trades some of a shard's contracts. It is good until the ledger next changes. */
+/** Who still trades some of a shard's contracts. It is good until the ledger next changes. */
 public final class ContractUse {
     private final Ledger ledger;
     private final Map<String, List<Order>> inMemory;
@@ -35,28 +35,7 @@ public final class ContractUse {
                         .findFirst());
     }
 
-    /**
-     * Names a trader's position. Empty if everyone is flat.
-     *
-     * @param stored the archive's holdings in the contract, by trader
-     */
-    public Optional<String> position(String contract, Map<String, Holding> stored) {
-        Map<String, Long> netYes = new TreeMap<>();
-        stored.forEach((trader, holding) -> netYes.put(trader, holding.netYes()));
-        for (Order order : orders(contract)) {
-            String trader = order.key().trader();
-            long through = stored.getOrDefault(trader, Holding.NONE).throughVersion();
-            netYes.merge(trader, order.isFinal() ? order.netYesSince(through) : order.netYes(), Long::sum);
-        }
-        ledger.desk()
-                .adjustments()
-                .in(contract)
-                .forEach(adjustment -> netYes.merge(adjustment.trader(), adjustment.size(), Long::sum));
-        return netYes.entrySet().stream()
-                .filter(held -> held.getValue() != 0)
-                .map(held -> held.getKey() + " holds " + Sizes.text(held.getValue()))
-                .findFirst();
-    }
+    
 
     private List<Order> orders(String contract) {
         return inMemory.getOrDefault(contract, List.of());

@@ -91,9 +91,11 @@ final class DeskRevisions {
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
-        next.contractsChangedSince(before).stream()
+        List<String> retired = next.contractsChangedSince(before).stream()
                 .filter(name -> next.contract(name) == null)
-                .forEach(ledger::forget);
+                .toList();
+retired.forEach(ledger::forget);
+ledger.positions().deskChanged(before, next, retired);
         ledger.rulesChanged();
         return true;
     }

@@ -1,5 +1,8 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.position.PositionState;
+import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
@@ -59,6 +62,7 @@ public final class Ledger {
     private final KillSweeper sweeper;
     private final StandingCancels cancels;
     private final LateNews late;
+private final Positions positions;
     private List<Note> alerts;
     private long lastNumber;
     private long version;
@@ -114,8 +118,7 @@ public final class Ledger {
                         null,
                         List.of(),
                         List.of(),
-                        List.of()),
-                listener);
+                        List.of(), PositionState.NONE), listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
@@ -125,11 +128,12 @@ public final class Ledger {
                 state.wholeDesk() == null
                         ? Desk.of(state.desk())
                         : Desk.of(state.wholeDesk()).under(state.stops()),
-                new OrderTable(state.orders()),
+                new OrderTable(state.orders()), new Positions(state.positions()),
                 listener);
     }
 
-    private Ledger(OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Listener listener) {
+    private Ledger(OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Positions positions, Listener listener) {
+this.positions = positions;
         this.ids = ids;
         revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
@@ -158,10 +162,11 @@ public final class Ledger {
     public Supplier<LedgerState> frozenState() {
         LedgerState rest = state(desk().whole(), staging());
         Supplier<List<Order>> held = orders.frozen();
-        return () -> rest.with(held.get());
+        PositionView view = positions.view("");
+return () -> rest.with(held.get(), rest.positions().with(view));
     }
 
-    /** All but the parts that can be large: the orders and the desk. */
+    /** All but the parts that can be large: the orders, the positions and the desk. */
     public LedgerState smallParts() {
         return state(null, null);
     }
@@ -190,12 +195,12 @@ public final class Ledger {
                 cancels.state(),
                 epochs.all(),
                 listingChecks.all(),
-                versionGaps);
+                versionGaps, positions.smallParts());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
     public Ledger copy(Listener other) {
-        return new Ledger(ids, state(null, staging()), desk(), new OrderTable(orders), other);
+        return new Ledger(ids, state(null, staging()), desk(), new OrderTable(orders), new Positions(positions), other);
     }
 
     public OrderIds ids() {
@@ -206,7 +211,11 @@ public final class Ledger {
         return orders;
     }
 
-    public FixSession session(FixSession.Id id) {
+    public Positions positions() {
+return positions;
+}
+
+public FixSession session(FixSession.Id id) {
         return sessions.get(id);
     }
 
@@ -524,7 +533,7 @@ public final class Ledger {
 
     void put(Order order) {
         version = order.version();
-        orders.put(order);
+        positions.changed(orders.put(order), order, desk());
         history.changed(order);
         listener.changed(order);
         if (order.isFinal()) {

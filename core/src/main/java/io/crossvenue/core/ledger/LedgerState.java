@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.desk.DeskChange;
@@ -46,8 +47,9 @@ public record LedgerState(
         StandingCancels.@Nullable State cancels,
         List<SessionEpoch> epochs,
         List<ListingCheck> listingChecks,
-        List<VersionGap> versionGaps) {
+        List<VersionGap> versionGaps, PositionState positions) {
     public LedgerState {
+positions = Objects.requireNonNullElse(positions, PositionState.NONE);
         versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
         listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
         epochs = Objects.requireNonNullElse(epochs, List.of());
@@ -60,6 +62,10 @@ public record LedgerState(
     }
 
     public LedgerState with(List<Order> others) {
+return with(others, positions);
+}
+
+LedgerState with(List<Order> others, PositionState held) {
         return new LedgerState(
                 lastNumber,
                 version,
@@ -82,7 +88,6 @@ public record LedgerState(
                 refusedNames,
                 cancels,
                 epochs,
-                listingChecks,
-                versionGaps);
+                listingChecks, versionGaps, held);
     }
 }

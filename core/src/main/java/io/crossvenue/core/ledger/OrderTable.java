@@ -201,12 +201,13 @@ public final class OrderTable {
         return image()::orders;
     }
 
-    void put(Order order) {
+    /** Returns the version that it replaces, if that is here. */
+@Nullable Order put(Order order) {
         long marked = byNumber.get(order.number());
         TraderOrders theirs = marked != SortedLongs.NONE && markedOpen(marked)
                 ? traders.get((int) (marked >>> Integer.SIZE))
                 : ownerOf(order);
-        index(order, marked, theirs, order.isFinal() ? pack(order, theirs) : NOT_FINAL);
+        return index(order, marked, theirs, order.isFinal() ? pack(order, theirs) : NOT_FINAL);
     }
 
     void evict(long through) {
@@ -219,7 +220,11 @@ public final class OrderTable {
         }
     }
 
-    long versionOf(long number) {
+    void forgetExposures() {
+traders.forEach(TraderOrders::forgetExposures);
+}
+
+long versionOf(long number) {
         return versionAt(byNumber.get(number));
     }
 
@@ -273,7 +278,7 @@ public final class OrderTable {
         return theirs;
     }
 
-    private void index(Order order, long marked, TraderOrders theirs, long place) {
+    private @Nullable Order index(Order order, long marked, TraderOrders theirs, long place) {
         Order old = marked == SortedLongs.NONE ? null : at(marked);
         boolean wasOpen = old != null && !old.isFinal();
         if (place != NOT_FINAL) {
@@ -298,5 +303,6 @@ public final class OrderTable {
         openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
                 - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
         theirs.put(old, order);
+return old;
     }
 }

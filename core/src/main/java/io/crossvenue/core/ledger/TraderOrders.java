@@ -37,7 +37,7 @@ public final class TraderOrders {
     /** Orders' numbers. Null until a stream first catches up with many orders. */
     private @Nullable SortedLongs byVersion;
 
-    /** Null until a position limit is first checked. */
+    /** Null unless a position has been asked for while the ledger's own were incomplete. */
     private @Nullable Exposures exposures;
 
     TraderOrders(OrderTable table, int trader) {
@@ -103,7 +103,11 @@ public final class TraderOrders {
         return exposures.most(contract, side, throughVersion);
     }
 
-    void put(@Nullable Order old, Order order) {
+    void forgetExposures() {
+exposures = null;
+}
+
+void put(@Nullable Order old, Order order) {
         long number = order.number();
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);

@@ -37,6 +37,6 @@ public interface FinishedOrders {
     /** Outlives the orders that made it. */
     Holding holding(String trader, String contract);
 
-    /** The holding of each trader whose stored orders have ever traded the contract. */
-    Map<String, Holding> holdingsIn(String contract);
+    /** The next page of all holdings, by trader and then contract. It is empty after the last. */
+List<Holding.Named> holdingsAfter(String trader, String contract);
 }

@@ -53,7 +53,12 @@ final class HoldingRows {
         return Change.adding(counterOf(Rows.holding(trader, contract)), netYes);
     }
 
-    /** Looks at one more page of the bases, if any are left. */
+    /** The lowest key above all the rows of this holding. */
+static byte[] after(String trader, String contract) {
+return Rows.above(counterOf(Rows.holding(trader, contract)));
+}
+
+/** Looks at one more page of the bases, if any are left. */
     void survey(List<Change> changes) {
         if (surveyFrom != null) {
             ArchiveMessage.Holdings page = page(surveyFrom, 0);
@@ -108,7 +113,7 @@ final class HoldingRows {
                 changes.add(new Change(Table.GENERAL, held.key(), Codec.encode(held.holding())));
                 changes.add(new Change(Table.GENERAL, oldCounterOf(held.key()), null));
                 changes.add(new Change(Table.GENERAL, counterOf(held.key()), null));
-                changes.add(HolderIndex.naming(held.key()));
+                
                 highest = Math.max(highest, held.holding().throughVersion());
             }
         }

@@ -1,5 +1,8 @@
 package io.crossvenue.router.archive;
 
+import java.util.Arrays;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -60,7 +63,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             Landmark.checkAndMove(tables, position);
             TradeTimes.begin(tables, position);
             holdings = new HoldingRows(tables);
-            HolderIndex.build(tables, holdings);
+            
             recent = Unindexed.stored(tables);
             rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
@@ -178,12 +181,16 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
-    public Map<String, Holding> holdingsIn(String contract) {
-        // In this order, so that a trader whose orders are indexed in between is found in one of the two.
-        Set<String> traders = recent.tradersIn(contract);
-        traders.addAll(HolderIndex.traders(tables, contract));
-        return traders.stream().collect(Collectors.toMap(Function.identity(), trader -> holding(trader, contract)));
-    }
+    public synchronized List<Holding.Named> holdingsAfter(String trader, String contract) {
+NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+byte[] from = HoldingRows.after(trader, contract);
+ArchiveMessage.Holdings indexed = holdings.page(from);
+indexed.holdings().forEach(held -> keys.add(held.key()));
+recent.holders((who, what) -> keys.add(Rows.holding(who, what)));
+List<Holding.Named> page = new ArrayList<>();
+keys.tailSet(from).stream().limit(PAGE_ROWS).forEach(key -> Rows.holder(key, (who, what) -> page.add(new Holding.Named(who, what, holding(who, what)))));
+return page;
+}
 
     @Override
     public synchronized void close() {
@@ -221,10 +228,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         if (recent.through() > recent.after) {
             List<Change> changes = new ArrayList<>();
             List<Change> counters = new ArrayList<>(recent.size());
-            recent.writeTo(new OrderIndexes.Writer(changes), (trader, contract, netYes) -> {
-                counters.add(HoldingRows.adding(trader, contract, netYes));
-                changes.add(HolderIndex.naming(trader, contract));
-            });
+            recent.writeTo(new OrderIndexes.Writer(changes), (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
             Unindexed next = recent.next();
             changes.add(next.mark());
             counters.addAll(changes);

@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 final class Rows {
     static final byte[] COPIED_THROUGH = {'c'};
     static final byte[] FORMAT = {'f'};
-    static final byte[] HOLDERS_INDEXED = {'g'};
+    
     static final byte[] INDEXED = {'i'};
     static final byte[] LANDMARK = {'l'};
     static final byte[] MARKS = {'m'};
@@ -78,15 +78,6 @@ final class Rows {
     static void holder(byte[] key, BiConsumer<String, String> visitor) {
         String[] names = new String(key, 1, key.length - 1, UTF_8).split("\0", -1);
         visitor.accept(names[0], names[1]);
-    }
-
-    /** The trader and the contract. */
-    static List<String> namesInHolding(byte[] key) {
-        return List.of(new String(key, 1, key.length - 1, UTF_8).split("\0", -1));
-    }
-
-    static byte[] holder(String contract, String trader) {
-        return ("H" + contract + '\0' + trader).getBytes(UTF_8);
     }
 
     static byte[] tradeTime(long block) {

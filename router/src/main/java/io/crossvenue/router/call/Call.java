@@ -1,5 +1,6 @@
 package io.crossvenue.router.call;
 
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
@@ -115,7 +116,17 @@ public sealed interface Call {
     /** Answered with {@link Notice.BookIs}. */
     record ShowBook(String contract, Outcome outcome) implements Call {}
 
-    /** Answered with {@link Notice.QuoteIs}. */
+    /**
+ * A page of a trader's positions, for a {@link Read}. Answered with {@link Notice.PositionsAre}.
+ *
+ * @param contract empty for all, from the one that follows {@code after}
+ */
+record ShowPositions(String trader, String contract, String after, int limit) implements Call {}
+
+/** For a {@link Read}. An empty name stands for all. Answered with {@link Notice.PositionsAre}. */
+record SumPositions(Grouping by, String trader, String contract) implements Call {}
+
+/** Answered with {@link Notice.QuoteIs}. */
     record ShowQuote(String trader, String contract, Terms terms) implements Call {}
 
     /** Answered with {@link Notice.HealthIs}. */

@@ -1,5 +1,7 @@
 package io.crossvenue.router.call;
 
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
@@ -85,7 +87,10 @@ public sealed interface Notice {
     /** The merged book. */
     record BookIs(long id, MergedBook book) implements Notice {}
 
-    /** A quote. */
+    /** Positions or their sums, which count the shard's trades through this version. */
+record PositionsAre(long id, List<Valuation> rows, RetiredTotal retired, long version) implements Notice {}
+
+/** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}
 
     /** The shard's health. */

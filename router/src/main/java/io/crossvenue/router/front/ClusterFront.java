@@ -1,5 +1,7 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
@@ -311,6 +313,24 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+return readPositions(new Call.ShowPositions(trader, contract, after, limit));
+}
+
+@Override
+public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+return readPositions(new Call.SumPositions(by, trader, contract));
+}
+
+private CompletableFuture<PositionPage> readPositions(Call query) {
+List<CompletableFuture<Notice.PositionsAre>> parts = allShards().stream().map(shard -> read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast)).toList();
+return map(Futures.all(parts), all -> new PositionPage(
+ all.stream().flatMap(part -> part.rows().stream()).toList(),
+ all.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
+ new Cursor(all.stream().map(Notice.PositionsAre::version).toList())));
+}
+
+@Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return read(
                 shardOf(contract),

@@ -1,5 +1,8 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -169,7 +172,17 @@ public interface Front {
 
     CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions);
 
-    CompletableFuture<MergedBook> book(String contract, Outcome outcome);
+    /**
+ * A trader's positions: up to {@code limit} from each shard, in no order.
+ *
+ * @param contract empty for those whose names follow {@code after}
+ */
+CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit);
+
+/** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
+CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
+
+CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
     /** Fails as this trader's order would, if a kill switch or a limit forbids it. */
     CompletableFuture<Quote> quote(String trader, String contract, Terms terms);
@@ -238,7 +251,10 @@ public interface Front {
      */
     record Accepted(Order order, boolean changed) {}
 
-    /** Either the order that had the id, or until when the id is barred. */
+    /** Positions, and the cursor from which an order stream gives what they lack. */
+record PositionPage(List<Valuation> rows, RetiredTotal retired, Cursor streamCursor) {}
+
+/** Either the order that had the id, or until when the id is barred. */
     record CancelledById(@Nullable Accepted order, long barredUntilMicros) {}
 
     /**

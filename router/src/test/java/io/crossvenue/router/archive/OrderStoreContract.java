@@ -1,5 +1,7 @@
 package io.crossvenue.router.archive;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import static io.crossvenue.router.archive.Finished.heldByT0;
 import static io.crossvenue.router.archive.Finished.nth;
 import static io.crossvenue.router.archive.Finished.order;
@@ -214,7 +216,7 @@ abstract class OrderStoreContract {
             copy.accept(store.ordersPage(copy.through(), Long.MAX_VALUE));
 
             assertThat(copy.holding("T0", "C0")).isEqualTo(new Holding(0, 12));
-            assertThat(copy.holdingsIn("C0")).containsEntry("T0", new Holding(0, 12));
+            assertThat(holdingsIn(copy, "C0")).containsEntry("T0", new Holding(0, 12));
         }
     }
 
@@ -252,9 +254,9 @@ abstract class OrderStoreContract {
                 Tables.Table.GENERAL,
                 new byte[] {1},
                 new byte[] {-1},
-                (key, value) -> key[0] == 'h' || key[0] == 'H' || key[0] == 'w' || key.length == 1 || left.add(key));
+                (key, value) -> key[0] == 'h'  || key[0] == 'w' || key.length == 1 || left.add(key));
         assertThat(left).isEmpty();
-        assertThat(store.holdingsIn("C0")).containsOnlyKeys("T0", "T1", "T2");
+        assertThat(holdingsIn(store, "C0")).containsOnlyKeys("T0", "T1", "T2");
     }
 
     /** Orders finish out of turn and are corrected, while the store is indexed, aged and restarted at random. */
@@ -301,7 +303,7 @@ abstract class OrderStoreContract {
             range(4, 36).forEach(order -> upgraded.append(packed(List.of(order))));
 
             assertThat(upgraded.holding("T0", "C0").netYes()).isEqualTo(Sizes.of(heldByT0(36)));
-            assertThat(upgraded.holdingsIn("C" + 2 * OrderStore.PAGE_ROWS)).containsOnlyKeys("A");
+            assertThat(holdingsIn(upgraded, "C" + 2 * OrderStore.PAGE_ROWS)).containsOnlyKeys("A");
         }
     }
 
@@ -333,4 +335,14 @@ abstract class OrderStoreContract {
         assertThatThrownBy(() -> new OrderStore(tables(folder.resolve("newer"))))
                 .hasMessageContaining("format 4");
     }
+
+/** By trader, from all the pages of holdings. */
+private static Map<String, Holding> holdingsIn(OrderStore store, String contract) {
+List<Holding.Named> all = new ArrayList<>();
+for (List<Holding.Named> page = store.holdingsAfter("", ""); all.addAll(page); ) {
+Holding.Named last = page.get(page.size() - 1);
+page = store.holdingsAfter(last.trader(), last.contract());
+}
+return all.stream().filter(held -> held.contract().equals(contract)).collect(Collectors.toMap(Holding.Named::trader, Holding.Named::holding));
+}
 }

@@ -28,48 +28,34 @@ import java.util.stream.Collectors;
 public final class ContractChecks {
     private final LeaderTerm term;
     private final Market market;
-    private final ArchiveLookup lookup;
+    
 
-    public ContractChecks(LeaderTerm term, Market market, ArchiveLookup lookup) {
+    public ContractChecks(LeaderTerm term, Market market) {
         this.term = term;
         this.market = market;
-        this.lookup = lookup;
+        
     }
 
-    /** Refuses the caller, or else runs the task. */
-    public void checkListings(Caller caller, List<Contract> proposed, Runnable passed) {
+    /** Throws a {@link Refusal} unless the contracts may be saved. */
+public void checkListings(List<Contract> proposed) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
 
-        List<String> newMarkets = proposed.stream()
-                .filter(contract -> market.keeps(contract.name()) && isAnotherMarket(contract))
-                .map(Contract::name)
-                .toList();
-        withHoldings(
-                caller,
-                newMarkets,
-                passed,
-                (use, name, stored) -> use.position(name, stored)
-                        .map(held ->
-                                held + " in " + name + ", which would count against the market that takes this name."
-                                        + " List that market under a name of its own"
-                                        + (ahead().desk().contract(name) == null
-                                                ? ""
-                                                : ", or first take the positions out with 'admin adjust'")));
-    }
+        for (Contract contract : proposed) {
+String name = contract.name();
+if (market.keeps(name) && isAnotherMarket(contract)) {
+refuseIf(unpaid(name).map(held -> held + " in " + name + ", which would count against the market that takes this name."
+ + " List that market under a name of its own, or first take the positions out with 'admin adjust'"));
+}
+}
+}
 
-    /** The same for taking a contract out of the desk. A resolved one's positions have been paid out. */
-    public void checkRetirement(Caller caller, String name, Runnable passed) {
-        withHoldings(
-                caller,
-                List.of(name),
-                passed,
-                (use, same, stored) -> use.unfinished(name)
-                        .or(() -> resolved(name)
-                                ? Optional.empty()
-                                : use.position(name, stored).map(held -> held + "; resolve the contract first"))
-                        .map(why -> name + " cannot retire while " + why));
-    }
+/** The same for taking a contract out of the desk. */
+public void checkRetirement(String name) {
+refuseIf(new ContractUse(ahead(), Set.of(name)).unfinished(name)
+ .or(() -> unpaid(name).map(held -> held + "; resolve the contract first"))
+ .map(why -> name + " cannot retire while " + why));
+}
 
     /**
      * A symbol that was wrong is corrected beside others that go on trading. Any other new symbol may be that of the
@@ -79,7 +65,7 @@ public final class ContractChecks {
         Desk desk = ahead().desk();
         Contract old = desk.contract(next.name());
         if (old == null || !next.hasSymbolBeyond(old, desk.venues())) {
-            return old == null;
+            return false;
         }
         Map<Boolean, List<Book>> byKept = market.books(next.name()).stream()
                 .collect(Collectors.partitioningBy(
@@ -90,34 +76,15 @@ public final class ContractChecks {
                         .anyMatch(book -> book.state() == Book.State.CLOSED && next.on(book.venue()) != null);
     }
 
-    private boolean resolved(String name) {
-        Contract contract = ahead().desk().contract(name);
-        return contract == null
-                || ContractState.of(ahead().desk(), contract, term.wallMicros()) == ContractState.RESOLVED;
-    }
+    private Optional<String> unpaid(String name) {
+return ahead().positions().unpaid(name, ahead().desk().ends().resolution(name));
+}
 
-    private interface Objection {
-        Optional<String> to(ContractUse use, String contract, Map<String, Holding> stored);
-    }
-
-    private void withHoldings(Caller caller, List<String> contracts, Runnable passed, Objection objection) {
-        if (contracts.isEmpty()) {
-            passed.run();
-            return;
-        }
-        lookup.read(
-                orders -> contracts.stream().map(orders::holdingsIn).toList(),
-                (stored, through) -> lookup.orRefuse(caller, () -> {
-                    ContractUse use = new ContractUse(ahead(), Set.copyOf(contracts));
-                    for (int i = 0; i < contracts.size(); i++) {
-                        objection.to(use, contracts.get(i), stored.get(i)).ifPresent(why -> {
-                            throw new Refusal(Refusal.Kind.CONFLICT, why);
-                        });
-                    }
-                    passed.run();
-                }),
-                caller::refuse);
-    }
+private static void refuseIf(Optional<String> why) {
+if (why.isPresent()) {
+throw new Refusal(Refusal.Kind.CONFLICT, why.get());
+}
+}
 
     private Ledger ahead() {
         return term.leader.ahead();

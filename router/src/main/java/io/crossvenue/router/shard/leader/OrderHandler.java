@@ -97,6 +97,7 @@ public final class OrderHandler {
                             LastWord lastWord = context.lastWord(caller);
                             lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
                             budget.checkSubmit(ahead().orders());
+budget.checkPosition(ahead().positions(), key);
                             return term.leader.submit(
                                     key, call.terms(), checked, lastWord.date().earliestMicros());
                         }),
@@ -159,7 +160,7 @@ public final class OrderHandler {
             Notice quote = new Notice.QuoteIs(caller.id(), term.leader.quote(call.contract(), call.terms()));
             term.tellWhenCommitted(caller, quote);
         };
-        if (ahead().desk().limitsOf(call.trader()).position() == 0) {
+        if (!needsHolding(call.trader())) {
             answer.accept(Holding.NONE);
         } else {
             lookup.read(
@@ -313,7 +314,7 @@ public final class OrderHandler {
     private void check(Caller caller, OrderKey key, BiConsumer<@Nullable Order, Command.Checked> then) {
         OrderKey ofCancel = caller.envelope().timing().epoch() == null ? null : key.ofCancel(key.clientOrderId());
         Order known = ahead().orders().byKey(key);
-        boolean mustRead = ahead().desk().limitsOf(key.trader()).position() != 0
+        boolean mustRead = needsHolding(key.trader())
                 || (ofCancel != null && lookup.surelyNew(ofCancel) == null);
         Command.Checked quick =
                 known != null ? new Command.Checked(0, Holding.NONE) : mustRead ? null : lookup.surelyNew(key);
@@ -335,7 +336,11 @@ public final class OrderHandler {
                 });
     }
 
-    private @Nullable Order inMemoryOr(@Nullable OrderKey key, @Nullable Order stored) {
+    private boolean needsHolding(String trader) {
+return !ahead().positions().complete() && ahead().desk().limitsOf(trader).position() != 0;
+}
+
+private @Nullable Order inMemoryOr(@Nullable OrderKey key, @Nullable Order stored) {
         Order known = key == null ? null : ahead().orders().byKey(key);
         return known == null ? stored : known;
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
+import java.util.List;
+import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
@@ -34,7 +36,17 @@ public final class CommittedLedger {
         return ledger.get().orders().byNumber(number);
     }
 
-    History history() {
+    /** Of one trader, or of all if the name is empty. Throws a refusal while they are incomplete. */
+PositionView positions(String trader) {
+ledger.get().positions().requireComplete();
+return ledger.get().positions().view(trader);
+}
+
+List<String> heldContracts() {
+return ledger.get().positions().contracts();
+}
+
+History history() {
         return ledger.get().history();
     }
 

@@ -1,5 +1,8 @@
 package io.crossvenue.router.shard.reads;
 
+import java.util.function.BiConsumer;
+import java.util.HashMap;
+import java.util.Map;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
@@ -40,6 +43,7 @@ public final class ReplicaReads {
     private final ArchiveReader archive;
     private final StreamFollowers followers = new StreamFollowers();
     private final OrderLists lists;
+private final Map<Class<?>, BiConsumer<Caller, Call>> handlers = new HashMap<>();
     private final Set<Caller> early = new LinkedHashSet<>();
     /** Books are merged on the fronts' threads too, so each merge borrows one. There are no more than such threads. */
     private final Deque<TakingLimits> spareLimits = new ConcurrentLinkedDeque<>();
@@ -70,7 +74,12 @@ public final class ReplicaReads {
                 host, committed, followers, this::readArchive, () -> loop.wallMicros() - retentionMillis * 1_000);
     }
 
-    /** The call is a {@link Call.Read}. */
+    /** Says who answers a kind of read. The handler may throw a {@link Refusal}. */
+<C extends Call> void on(Class<C> kind, BiConsumer<Caller, C> handler) {
+handlers.put(kind, (caller, call) -> handler.accept(caller, kind.cast(call)));
+}
+
+/** The call is a {@link Call.Read}. */
     public void take(Caller caller) {
         sliced.execute(() -> attempt(caller, () -> answer(caller, read(caller).query())));
     }
@@ -134,7 +143,10 @@ public final class ReplicaReads {
     }
 
     private void answer(Caller caller, Call query) {
-        if (query instanceof Call.ShowBook show) {
+        BiConsumer<Caller, Call> handler = handlers.get(query.getClass());
+if (handler != null) {
+handler.accept(caller, query);
+} else if (query instanceof Call.ShowBook show) {
             BookCopy copy = books.apply(show.contract());
             caller.tellLazily(() -> new Notice.BookIs(caller.id(), merge(copy, show.outcome())));
         } else if (query instanceof Call.Get get) {

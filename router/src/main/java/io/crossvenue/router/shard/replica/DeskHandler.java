@@ -28,7 +28,10 @@ record DeskHandler(
         handlers.on(Call.CheckListings.class, this::checkListings);
         handlers.on(
                 Call.CheckRetirement.class,
-                (caller, check) -> contracts.checkRetirement(caller, check.contract(), () -> tellDesk(caller)));
+                (caller, check) -> {
+contracts.checkRetirement(check.contract());
+tellDesk(caller);
+});
         handlers.on(
                 Call.ShowDesk.class, (caller, show) -> confirmations.whenConfirmed(() -> caller.tell(deskAt(caller))));
         handlers.on(Call.AwaitDesk.class, this::await);
@@ -53,7 +56,8 @@ record DeskHandler(
     }
 
     private void checkListings(Caller caller, Call.CheckListings check) {
-        contracts.checkListings(caller, check.contracts(), () -> tellDesk(caller));
+        contracts.checkListings(check.contracts());
+tellDesk(caller);
     }
 
     private void await(Caller caller, Call.AwaitDesk await) {

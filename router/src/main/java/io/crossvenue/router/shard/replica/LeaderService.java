@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.replica;
 
+import io.crossvenue.router.shard.desk.PositionCarrier;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Ledger;
@@ -61,7 +62,8 @@ final class LeaderService {
         desk = new DeskKeeper(context, term);
         new ReportedResults(context, term, committed, market).start();
         new Retirements(context, term, committed, market, lookup).start();
-        history = new HistoryCheck(context, term, committed, lookup);
+        new PositionCarrier(term, lookup).start();
+history = new HistoryCheck(context, term, committed, lookup);
         new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
         SharedConfirmations confirmations = new SharedConfirmations(term, term::whenConfirmed);
@@ -71,7 +73,7 @@ final class LeaderService {
 
         orders.addTo(handlers);
         new Dismissals(context, term, committed, lookup).addTo(handlers);
-        ContractChecks contracts = new ContractChecks(term, market, lookup);
+        ContractChecks contracts = new ContractChecks(term, market);
         new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
         new LeaseKeeper(context, term, committed, confirmations, term.deskCatchUp::caughtUp).start(handlers);

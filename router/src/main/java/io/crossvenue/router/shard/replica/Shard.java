@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.replica;
 
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.router.shard.reads.PositionReads;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -115,7 +117,8 @@ public final class Shard implements StateMachine {
                 archive,
                 context.settings().archive().retentionMillis(),
                 this::copyBooks);
-        fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
+        new PositionReads(loop, context.host().newWorker("positions-" + ids.shard()), new CommittedLedger(() -> ledger), this::markMicros).addTo(reads);
+fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         deskCatchUp = new DeskCatchUp(context, loop, ids.shard(), new Standing());
         check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
@@ -287,7 +290,12 @@ public final class Shard implements StateMachine {
         termStart.standByIfSpent();
     }
 
-    private BookCopy copyBooks(String contract) {
+    private long markMicros(String contract) {
+MajorityClock clock = context.clock().ofShard(ids.shard());
+return clock.known() ? termStart.latest().leader.markMicros(contract, clock.micros()) : Valuation.NO_MARK;
+}
+
+private BookCopy copyBooks(String contract) {
         MajorityClock clock = context.clock().ofShard(ids.shard());
         if (!clock.known()) {
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has yet to hear most of the shard's clocks");
