@@ -18,7 +18,10 @@ public final class Audit {
     /** Only the simulator writes it. */
     public static final String FAULT_RECORD = "faults.jsonl";
 
-    private Audit() {}
+    /** The routers' answers about positions at the end of the run. Without it, positions are not checked. */
+public static final String POSITION_RECORD = "positions.jsonl";
+
+private Audit() {}
 
     public static Report of(Path folder) {
         return of(folder, Options.STRICT);
@@ -71,7 +74,9 @@ public final class Audit {
             throws IOException {
         RunFacts run = new RunFacts();
         PriceCheck prices = new PriceCheck(run, violations);
-        Records records = new Records(byKey, byOrder, run, prices, violations);
+        PositionCheck positions = new PositionCheck(run, violations);
+Records records = new Records(byKey, byOrder, run, prices, positions, violations);
+records.readPositions(client.resolveSibling(POSITION_RECORD));
         records.readFaults(client.resolveSibling(FAULT_RECORD));
         records.readClient(client);
         for (Path venue : venues) {
@@ -95,6 +100,7 @@ public final class Audit {
             expiry.add(parent);
             ends.add(parent);
             prices.add(parent);
+positions.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, ends.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
@@ -104,6 +110,7 @@ public final class Audit {
         expiry.check();
         ends.check();
         prices.check();
+positions.check();
         byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }

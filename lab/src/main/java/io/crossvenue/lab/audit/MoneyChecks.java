@@ -87,10 +87,7 @@ final class MoneyChecks {
         if (trades.stream().anyMatch(trade -> trade.t > run.heardUntil())) {
             return;
         }
-        Map<List<String>, Line> standing = new HashMap<>();
-        for (Line trade : trades) {
-            standing.compute(List.of(trade.id, trade.key), (fill, old) -> trade.sizeChange < 0 ? null : trade);
-        }
+        
         long most = parent.reports.stream()
                 .max(Comparator.comparingLong(report -> report.corrections))
                 .orElseThrow()
@@ -99,7 +96,7 @@ final class MoneyChecks {
             Stream<Money> shown = parent.reports.stream()
                     .filter(report -> report.corrections == most)
                     .map(Money::traded);
-            agree(parent, "traded", shown, Money.of(List.copyOf(standing.values())));
+            agree(parent, "traded", shown, Money.of(parent.standingFills()));
         }
     }
 

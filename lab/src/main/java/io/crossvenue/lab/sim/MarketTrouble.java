@@ -99,20 +99,9 @@ final class MarketTrouble {
     }
 
     private void insist(DeskChange change, Runnable then) {
-        Runnable again = () -> desk.schedule(RETRY_NS, () -> insist(change, then));
-        Channel channel =
-                new Channel(desk, cluster.routers.get(random.nextInt(cluster.routers.size())), why -> again.run());
-        channel.call(
-                front -> front.change(SimCluster.OPERATOR, change),
-                changed -> {
-                    channel.close();
-                    then.run();
-                },
-                refusal -> {
-                    channel.close();
-                    again.run();
-                });
-    }
+        Channel.callOnce(desk, cluster.routers.get(random.nextInt(cluster.routers.size())), front -> front.change(SimCluster.OPERATOR, change), changed -> then.run(),
+why -> desk.schedule(RETRY_NS, () -> insist(change, then)));
+}
 
     private String anyVenue() {
         return scenario.venueNames().get(random.nextInt(scenario.venues().size()));

@@ -1,5 +1,9 @@
 package io.crossvenue.lab.history;
 
+import io.crossvenue.core.desk.Adjustment;
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.crossvenue.core.position.Valuation;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -87,7 +91,8 @@ class BusyFoldersTest extends ReleasedFolders {
             Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
             assertThat(desk.contract("C1").termsOn("alder").minSize()).isEqualTo(5_00);
             HALVES.forEach(half -> checkFix(routers, half));
-            checkHolding(routers, orders);
+            checkPositions(routers, orders);
+checkHolding(routers, orders);
         }
     }
 
@@ -98,7 +103,24 @@ class BusyFoldersTest extends ReleasedFolders {
                 .isEqualTo(42);
     }
 
-    /** The position limit leaves room for just what the orders' fills and open sizes have not taken. */
+    private static void checkPositions(Routers routers, List<Order> orders) {
+List<Valuation> held = routers.ask(front -> front.positions("ann", "", "", 10)).rows();
+
+assertThat(held.stream().collect(Collectors.toMap(Valuation::name, Valuation::size)))
+ .isEqualTo(orders.stream().collect(Collectors.groupingBy(order -> order.key().contract(), Collectors.summingLong(Order::netYes))));
+assertThat(held).allMatch(row -> row.size() == row.carried() + row.byVenue().get("alder"));
+for (Valuation row : held.stream().filter(each -> each.carried() != 0).toList()) {
+Adjustment placing = new Adjustment(row.name(), "ann", row.name(), "alder", row.carried(), 5_000, 0, "", "operator", 0, true);
+routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))));
+Valuation placed = routers.ask(front -> front.positions("ann", row.name(), "", 1)).rows().get(0);
+
+assertThat(row.averageMicros()).isEmpty();
+assertThat(placed.byVenue()).isEqualTo(Map.of("alder", row.size()));
+assertThat(placed.averageMicros()).isPresent();
+}
+}
+
+/** The position limit leaves room for just what the orders' fills and open sizes have not taken. */
     private static void checkHolding(Routers routers, List<Order> orders) {
         long taken = orders.stream()
                 .filter(order -> order.key().contract().equals("C0"))

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.reads;
 
+import io.crossvenue.core.position.PositionState;
 import static io.crossvenue.router.archive.Finished.version;
 import static io.crossvenue.router.shard.reads.ToldNotices.CALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -57,7 +58,7 @@ class OrderListsTest implements OrderLists.Stored {
                 null,
                 List.of(),
                 List.of(),
-                List.of());
+                List.of(), PositionState.NONE);
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this, () -> 0);
     }
