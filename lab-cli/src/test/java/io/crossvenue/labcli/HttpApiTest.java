@@ -198,6 +198,9 @@ class HttpApiTest {
                 "{'id':'a1','trader':'T0','contract':'SNOW','venue':'alder','size':-5,'price':'0.40','fee':'0.10','note':'a drill'}");
         api.call(200, operator, "listAdjustments", "", "contract=SNOW");
         api.call(409, operator, "retireContract", "", "SNOW");
+        api.call(200, trader, "listPositions", "");
+        api.call(200, operator, "sumPositions", "", "by=event");
+        api.call(200, operator, "withdrawResults", "", "SNOW");
         api.call(200, operator, "resolveContract", "{'payout':'1'}", "SNOW");
         api.call(200, operator, "retireContract", "", "SNOW");
         api.call(200, operator, "uploadTraders", "name,role\ncarol,trader\n");

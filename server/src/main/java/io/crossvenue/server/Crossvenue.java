@@ -1,6 +1,5 @@
 package io.crossvenue.server;
 
-import io.crossvenue.client.trade.PositionsCommand;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
@@ -11,6 +10,7 @@ import io.crossvenue.client.trade.LeaseCommand;
 import io.crossvenue.client.trade.ListCommand;
 import io.crossvenue.client.trade.MarketCommands;
 import io.crossvenue.client.trade.OrderCommands;
+import io.crossvenue.client.trade.PositionsCommand;
 import io.crossvenue.client.trade.RequoteCommand;
 import io.crossvenue.client.trade.WatchCommand;
 import io.crossvenue.core.Refusal;
@@ -54,7 +54,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
             CancelOrdersCommand.class,
             LeaseCommand.class,
             ListCommand.class,
-PositionsCommand.class,
+            PositionsCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
             ExportCommand.class,

@@ -1,76 +1,83 @@
 package io.crossvenue.api.http;
 
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
-import io.crossvenue.core.position.Valuation;
-import io.crossvenue.router.front.Front;
-import io.crossvenue.core.position.Grouping;
-import java.util.HexFormat;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.PositionJson;
+import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.router.front.Front;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import io.crossvenue.api.json.Words;
+
 /** Reading a trader's positions, and the desk's sums of them. */
 final class PositionCalls {
-private static final int PAGE = 1_000;
+    private static final int PAGE = 1_000;
 
-private final Front front;
+    private final Front front;
 
-private enum Sort { EXPOSURE, NAME }
-
-private record Keyed(String key, Valuation row) {}
-
-PositionCalls(Front front) {
-    this.front = front;
-}
-
-CompletableFuture<HttpAnswer> list(HttpCall call) {
-    Query query = call.query("contract", "cursor", "limit");
-    int limit = query.limit(PAGE);
-    return front.positions(call.trader().name(), contract(query), NamedPage.keyIn(query.text("cursor")), limit + 1)
-        .thenCompose(found -> answer(call, query, found, Sort.NAME, (out, row) -> {
-            PositionJson.figures(out, Grouping.CONTRACT, row);
-            out.number("version", found.streamCursor().positions().get(front.shardOf(row.name())));
-        }));
-}
-
-CompletableFuture<HttpAnswer> sum(HttpCall call) {
-    Query query = call.query("by", "trader", "contract", "sort", "cursor", "limit");
-    Grouping by = query.has("by") ? Words.choice("by", query.text("by"), Grouping.class) : Grouping.CONTRACT;
-    Sort sort = query.has("sort") ? Words.choice("sort", query.text("sort"), Sort.class) : Sort.EXPOSURE;
-    String trader = query.text("trader");
-    if (!trader.isEmpty()) {
-        DeskEditor.known("trader", trader, front.desk()::trader);
+    private enum Sort {
+        EXPOSURE,
+        NAME
     }
-    return front.sumPositions(by, trader, contract(query))
-        .thenCompose(found -> answer(call, query, found, sort, (out, row) -> PositionJson.sum(out, by, row)));
-}
 
-/** A misspelt name must not read as a flat position. */
-private String contract(Query query) {
-    String name = query.text("contract");
-    if (!name.isEmpty() && front.desk().contract(name) == null) {
-        throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, front.desk().whyNoContract(name));
+    private record Keyed(String key, Valuation row) {}
+
+    PositionCalls(Front front) {
+        this.front = front;
     }
-    return name;
-}
 
-private static CompletableFuture<HttpAnswer> answer(HttpCall call, Query query, Front.PositionPage found, Sort sort, JsonOut.Shape<Valuation> shape) {
-    String cursor = query.text("cursor");
-    int limit = query.limit(PAGE);
-    return call.offLoop(() -> {
-        Stream<Keyed> sorted = Grouping.join(found.rows().stream()).stream().map(row -> new Keyed(key(row, sort), row)).sorted(Comparator.comparing(Keyed::key));
-        return HttpAnswer.ok(NamedPage.of(sorted, Keyed::key, cursor, limit), (out, page) -> {
-            page.write(out, "positions", (each, keyed) -> shape.write(each, keyed.row));
-            PositionJson.rest(out, found);
+    CompletableFuture<HttpAnswer> list(HttpCall call) {
+        Query query = call.query("contract", "cursor", "limit");
+        int limit = query.limit(PAGE);
+        return front.positions(call.trader().name(), contract(query), NamedPage.keyIn(query.text("cursor")), limit + 1)
+                .thenCompose(found -> answer(call, query, found, Sort.NAME, (out, row) -> {
+                    PositionJson.figures(out, Grouping.CONTRACT, row);
+                    out.number("version", found.streamCursor().positions().get(front.shardOf(row.name())));
+                }));
+    }
+
+    CompletableFuture<HttpAnswer> sum(HttpCall call) {
+        Query query = call.query("by", "trader", "contract", "sort", "cursor", "limit");
+        Grouping by = query.has("by") ? Words.choice("by", query.text("by"), Grouping.class) : Grouping.CONTRACT;
+        Sort sort = query.has("sort") ? Words.choice("sort", query.text("sort"), Sort.class) : Sort.EXPOSURE;
+        String trader = query.text("trader");
+        if (!trader.isEmpty()) {
+            DeskEditor.known("trader", trader, front.desk()::trader);
+        }
+        return front.sumPositions(by, trader, contract(query))
+                .thenCompose(found -> answer(call, query, found, sort, (out, row) -> PositionJson.sum(out, by, row)));
+    }
+
+    /** A misspelt name must not read as a flat position. */
+    private String contract(Query query) {
+        String name = query.text("contract");
+        if (!name.isEmpty() && front.desk().contract(name) == null) {
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, front.desk().whyNoContract(name));
+        }
+        return name;
+    }
+
+    private static CompletableFuture<HttpAnswer> answer(
+            HttpCall call, Query query, Front.PositionPage found, Sort sort, JsonOut.Shape<Valuation> shape) {
+        String cursor = query.text("cursor");
+        int limit = query.limit(PAGE);
+        return call.offLoop(() -> {
+            Stream<Keyed> sorted = Grouping.join(found.rows().stream()).stream()
+                    .map(row -> new Keyed(key(row, sort), row))
+                    .sorted(Comparator.comparing(Keyed::key));
+            return HttpAnswer.ok(NamedPage.of(sorted, Keyed::key, cursor, limit), (out, page) -> {
+                page.write(out, "positions", (each, keyed) -> shape.write(each, keyed.row));
+                PositionJson.rest(out, found);
+            });
         });
-    });
-}
+    }
 
-/** A space sorts before every character of a name, and keeps the empty name's key from being that of the start. */
-private static String key(Valuation row, Sort sort) {
-    return sort == Sort.NAME ? row.name() + " " : HexFormat.of().toHexDigits(~row.exposureMicros()) + row.name();
-}
+    /** A space sorts before every character of a name, and keeps the empty name's key from being that of the start. */
+    private static String key(Valuation row, Sort sort) {
+        return sort == Sort.NAME ? row.name() + " " : HexFormat.of().toHexDigits(~row.exposureMicros()) + row.name();
+    }
 }

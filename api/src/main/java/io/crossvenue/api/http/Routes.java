@@ -134,9 +134,9 @@ final class Routes {
         trader(GET, "/v1/contracts", "searchContracts", market::search);
         trader(GET, "/v1/contracts/:contract", "getContract", market::contract);
         trader(GET, "/v1/venues", "listVenues", market::venues);
-PositionCalls positions = new PositionCalls(apiThread.front());
-trader(GET, "/v1/positions", "listPositions", positions::list);
-operator(GET, "/positions", "sumPositions", positions::sum);
+        PositionCalls positions = new PositionCalls(apiThread.front());
+        trader(GET, "/v1/positions", "listPositions", positions::list);
+        operator(GET, "/positions", "sumPositions", positions::sum);
         add(
                 GET,
                 "/v1/stream",

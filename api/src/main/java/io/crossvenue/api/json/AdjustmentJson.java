@@ -24,7 +24,9 @@ public final class AdjustmentJson {
                         body.limit("price"),
                         body.has("fee") ? body.micros("fee") : 0,
                         body.has("note") ? body.text("note") : "",
-                        by, 0, body.has("carried") && body.flag("carried"))
+                        by,
+                        0,
+                        body.has("carried") && body.flag("carried"))
                 .checked();
         Refusal.require(
                 Math.abs(adjustment.feeMicros()) <= Sizes.valueMicros(Dollars.ONE, Math.abs(adjustment.size())),
@@ -46,8 +48,8 @@ public final class AdjustmentJson {
                 .price("price", adjustment.price())
                 .money("fee", adjustment.feeMicros())
                 .text("note", adjustment.note());
-if (adjustment.carried()) {
-out.flag("carried", true);
-}
+        if (adjustment.carried()) {
+            out.flag("carried", true);
+        }
     }
 }

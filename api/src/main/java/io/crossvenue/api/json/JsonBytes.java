@@ -38,9 +38,9 @@ final class JsonBytes {
         }
     }
 
-    /** Writes a comma, unless an array has just begun. */
+    /** Writes a comma, unless an array or an object has just begun. */
     void separate() {
-        if (bytes[end - 1] != '[') {
+        if (bytes[end - 1] != '[' && bytes[end - 1] != '{') {
             mark(',');
         }
     }

@@ -1,12 +1,12 @@
 package io.crossvenue.api.json;
 
-import java.util.Map;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.vertx.core.buffer.Buffer;
 import java.math.BigDecimal;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,18 +90,18 @@ public final class JsonOut {
     }
 
     /** An object with a size under each key. The keys may be users' text. */
-public JsonOut sizes(String name, Map<String, Long> sizes) {
-field(name).mark('{');
-sizes.forEach((key, size) -> {
-json.separate();
-json.quoted(key);
-json.mark(':');
-json.plain(Sizes.text(size));
-});
-return closed('}');
-}
+    public JsonOut sizes(String name, Map<String, Long> sizes) {
+        field(name).mark('{');
+        sizes.forEach((key, size) -> {
+            json.separate();
+            json.quoted(key);
+            json.mark(':');
+            json.plain(Sizes.text(size));
+        });
+        return closed('}');
+    }
 
-public JsonOut millis(String name, long micros) {
+    public JsonOut millis(String name, long micros) {
         field(name).plain(BigDecimal.valueOf(micros, 3).toString());
         return this;
     }

@@ -208,7 +208,8 @@ public final class OrderJson {
                 .size("size", fill.size())
                 .money("fee", fill.feeMicros())
                 .time("at", fill.atMicros())
-                .time("venueAt", fill.venueAtMicros()).number("version", fill.version());
+                .time("venueAt", fill.venueAtMicros())
+                .number("version", fill.version());
         if (fill.liquidity() != LiquidityFlag.UNKNOWN) {
             out.word("liquidity", fill.liquidity());
         }

@@ -1,6 +1,5 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.core.position.Grouping;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -49,6 +48,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
@@ -610,16 +610,16 @@ final class LedgerFront implements Front {
     }
 
     @Override
-public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
-throw new UnsupportedOperationException();
-}
+    public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+        throw new UnsupportedOperationException();
+    }
 
-@Override
-public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
-throw new UnsupportedOperationException();
-}
+    @Override
+    public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+        throw new UnsupportedOperationException();
+    }
 
-@Override
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         throw new UnsupportedOperationException();
     }

@@ -1,6 +1,5 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.core.position.Grouping;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -39,6 +38,7 @@ import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Timing;
@@ -337,16 +337,16 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
-return refuse(Refusal.Kind.UNAVAILABLE);
-}
+    public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
 
-@Override
-public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
-return refuse(Refusal.Kind.UNAVAILABLE);
-}
+    @Override
+    public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
 
-@Override
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

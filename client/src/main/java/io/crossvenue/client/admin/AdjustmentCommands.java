@@ -46,10 +46,12 @@ final class AdjustmentCommands {
         @Nullable
         String fee;
 
-        @Option(names = "--carried", description = "Give this venue and cost to size that an upgrade carried over. The total stays.")
-boolean carried;
+        @Option(
+                names = "--carried",
+                description = "Give this venue and cost to size that an upgrade carried over. The total stays.")
+        boolean carried;
 
-@Option(names = "--note", description = "Why it is needed.")
+        @Option(names = "--note", description = "Why it is needed.")
         @Nullable
         String note;
 
@@ -61,7 +63,8 @@ boolean carried;
                     .put("venue", venue)
                     .put("size", size)
                     .put("price", price)
-                    .put("fee", fee).put("carried", carried)
+                    .put("fee", fee)
+                    .put("carried", carried)
                     .put("note", note);
             show(
                     api.call("POST", admin("adjustments"), adjustment),

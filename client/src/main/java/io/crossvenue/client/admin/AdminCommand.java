@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
             OversightCommands.Settle.class,
             OversightCommands.Resume.class,
             DeskPositionsCommand.class,
-ReconcileCommand.class,
+            ReconcileCommand.class,
             AdjustmentCommands.Book.class,
             AdjustmentCommands.Show.class,
             ListingCommands.Venues.class,

@@ -24,14 +24,25 @@ public record Adjustment(
         long feeMicros,
         String note,
         String by,
-        long atMicros, boolean carried) {
+        long atMicros,
+        boolean carried) {
     private static final int NOTE_LENGTH_MAX = 300;
 
-    public Adjustment(String id, String trader, String contract, String venue, long size, int price, long feeMicros, String note, String by, long atMicros) {
-this(id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, false);
-}
+    public Adjustment(
+            String id,
+            String trader,
+            String contract,
+            String venue,
+            long size,
+            int price,
+            long feeMicros,
+            String note,
+            String by,
+            long atMicros) {
+        this(id, trader, contract, venue, size, price, feeMicros, note, by, atMicros, false);
+    }
 
-/** Throws a {@link Refusal} unless it is valid as input. */
+    /** Throws a {@link Refusal} unless it is valid as input. */
     public Adjustment checked() {
         Names.check("id", id);
         Refusal.require(size != 0, "size must not be 0; it is negative for a sale");

@@ -1,8 +1,8 @@
 package io.crossvenue.core.desk;
 
-import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,16 +40,20 @@ public final class Adjustments {
         return byId.size() == 0
                 ? 0
                 : at(position(contract, trader)).stream()
-                        .filter(adjustment -> !adjustment.carried()).mapToLong(Adjustment::size)
+                        .filter(adjustment -> !adjustment.carried())
+                        .mapToLong(Adjustment::size)
                         .sum();
     }
 
     /** Those that the other version lacks or has with other terms, oldest first. It is quick if the two differ in few. */
-public List<Adjustment> notIn(Adjustments other) {
-return byId.differences(other.byId).stream().flatMap(id -> Stream.ofNullable(get(id))).sorted(Comparator.comparingLong(Adjustment::atMicros)).toList();
-}
+    public List<Adjustment> notIn(Adjustments other) {
+        return byId.differences(other.byId).stream()
+                .flatMap(id -> Stream.ofNullable(get(id)))
+                .sorted(Comparator.comparingLong(Adjustment::atMicros))
+                .toList();
+    }
 
-/** Whether the change books only what has been booked. */
+    /** Whether the change books only what has been booked. */
     public boolean repeatedBy(DeskChange change) {
         return change instanceof DeskChange.Adjust adjust
                 && adjust.rows().stream().allMatch(asked -> {

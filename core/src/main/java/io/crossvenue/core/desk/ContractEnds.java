@@ -26,12 +26,12 @@ public final class ContractEnds {
     }
 
     /** The same, also of a contract that has retired, while its name is taken. */
-public Resolution lastResults(String contract) {
-Retired gone = retired(contract);
-return gone == null ? resolution(contract) : gone.results();
-}
+    public Resolution lastResults(String contract) {
+        Retired gone = retired(contract);
+        return gone == null ? resolution(contract) : gone.results();
+    }
 
-/** The names of the contracts that have a result on any venue. */
+    /** The names of the contracts that have a result on any venue. */
     public Iterator<String> resolved() {
         return resolutions.values().stream()
                 .map(resolution -> resolution.words().get(0).contract())
@@ -77,7 +77,11 @@ return gone == null ? resolution(contract) : gone.results();
         for (Retired name : names) {
             if (retired(name.contract()) == null) {
                 dropped.put(name.contract(), null);
-                added.put(name.contract(), name.atMicros() == 0 ? new Retired(name.contract(), atMicros, resolution(name.contract())) : name);
+                added.put(
+                        name.contract(),
+                        name.atMicros() == 0
+                                ? new Retired(name.contract(), atMicros, resolution(name.contract()))
+                                : name);
             }
         }
         return new ContractEnds(resolutions.with(dropped), retired.with(added));

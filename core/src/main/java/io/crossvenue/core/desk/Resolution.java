@@ -1,9 +1,9 @@
 package io.crossvenue.core.desk;
 
-import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,12 +28,15 @@ public record Resolution(List<Payout> words) {
     }
 
     /** What YES pays, if there is a result and the same one stands on every venue that has any. */
-public OptionalInt agreedPrice() {
-int[] prices = words.stream().mapToInt(word -> Objects.requireNonNull(on(word.venue())).price()).distinct().toArray();
-return prices.length == 1 ? OptionalInt.of(prices[0]) : OptionalInt.empty();
-}
+    public OptionalInt agreedPrice() {
+        int[] prices = words.stream()
+                .mapToInt(word -> Objects.requireNonNull(on(word.venue())).price())
+                .distinct()
+                .toArray();
+        return prices.length == 1 ? OptionalInt.of(prices[0]) : OptionalInt.empty();
+    }
 
-public @Nullable Payout reportedBy(String venue) {
+    public @Nullable Payout reportedBy(String venue) {
         return words.stream()
                 .filter(word -> word.reported() && word.venue().equals(venue))
                 .findFirst()

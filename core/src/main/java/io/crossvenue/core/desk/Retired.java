@@ -7,7 +7,7 @@ package io.crossvenue.core.desk;
  * @param results what it paid, by which a late bust is valued
  */
 public record Retired(String contract, long atMicros, Resolution results) {
-public Retired(String contract, long atMicros) {
-this(contract, atMicros, Resolution.NONE);
-}
+    public Retired(String contract, long atMicros) {
+        this(contract, atMicros, Resolution.NONE);
+    }
 }

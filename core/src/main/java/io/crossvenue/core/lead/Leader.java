@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
@@ -26,6 +25,7 @@ import io.crossvenue.core.ledger.CorrectionCommand;
 import io.crossvenue.core.ledger.DeskCommand;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.ledger.PositionCommand;
 import io.crossvenue.core.ledger.RiskCheck;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.market.Market;
@@ -185,7 +185,7 @@ public final class Leader {
             new MarketMemory(proposals, liquidity, time).start();
             proposals.propose(new DeskCommand.SliceKills(true));
             proposals.propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
-proposals.propose(new PositionCommand.BeginPositions(shards));
+            proposals.propose(new PositionCommand.BeginPositions(shards));
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {
@@ -336,11 +336,11 @@ proposals.propose(new PositionCommand.BeginPositions(shards));
     }
 
     /** See {@link MarkPrice}. A standby knows it too. */
-public long markMicros(String contract, long wallMicros) {
-return MarkPrice.micros(liquidity, contract, ownSizes(contract, wallMicros));
-}
+    public long markMicros(String contract, long wallMicros) {
+        return MarkPrice.micros(liquidity, contract, ownSizes(contract, wallMicros));
+    }
 
-/** Listings whose venues do not know their symbols, where that looks like a mistake. */
+    /** Listings whose venues do not know their symbols, where that looks like a mistake. */
     public Stream<ListingState> unknownSymbols() {
         return ahead().desk().venues().stream()
                 .flatMap(venue -> liquidity.unlisted(venue.name()))

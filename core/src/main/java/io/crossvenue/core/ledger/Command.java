@@ -29,7 +29,8 @@ public sealed interface Command
                 CorrectionCommand,
                 DeskCommand,
                 HistoryCommand,
-                OrderEdit,PositionCommand,
+                OrderEdit,
+                PositionCommand,
                 SessionCommand,
                 TombstoneReplay.Logged,
                 ShardCommand {

@@ -1,13 +1,10 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.Collectors;
 
 /** Who still trades some of a shard's contracts. It is good until the ledger next changes. */
@@ -34,8 +31,6 @@ public final class ContractUse {
                         .map(stray -> "child " + stray.child().id() + " may be live")
                         .findFirst());
     }
-
-    
 
     private List<Order> orders(String contract) {
         return inMemory.getOrDefault(contract, List.of());

@@ -94,8 +94,8 @@ final class DeskRevisions {
         List<String> retired = next.contractsChangedSince(before).stream()
                 .filter(name -> next.contract(name) == null)
                 .toList();
-retired.forEach(ledger::forget);
-ledger.positions().deskChanged(before, next, retired);
+        retired.forEach(ledger::forget);
+        ledger.positions().deskChanged(before, next, retired);
         ledger.rulesChanged();
         return true;
     }

@@ -1,8 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.position.PositionState;
-import io.crossvenue.core.position.PositionView;
-import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
@@ -32,6 +29,9 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
+import io.crossvenue.core.position.PositionState;
+import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.FixSessions;
 import io.crossvenue.core.session.SessionEpochs;
@@ -62,7 +62,7 @@ public final class Ledger {
     private final KillSweeper sweeper;
     private final StandingCancels cancels;
     private final LateNews late;
-private final Positions positions;
+    private final Positions positions;
     private List<Note> alerts;
     private long lastNumber;
     private long version;
@@ -118,7 +118,9 @@ private final Positions positions;
                         null,
                         List.of(),
                         List.of(),
-                        List.of(), PositionState.NONE), listener);
+                        List.of(),
+                        PositionState.NONE),
+                listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
@@ -128,12 +130,14 @@ private final Positions positions;
                 state.wholeDesk() == null
                         ? Desk.of(state.desk())
                         : Desk.of(state.wholeDesk()).under(state.stops()),
-                new OrderTable(state.orders()), new Positions(state.positions()),
+                new OrderTable(state.orders()),
+                new Positions(state.positions()),
                 listener);
     }
 
-    private Ledger(OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Positions positions, Listener listener) {
-this.positions = positions;
+    private Ledger(
+            OrderIds ids, LedgerState state, Desk desk, OrderTable orders, Positions positions, Listener listener) {
+        this.positions = positions;
         this.ids = ids;
         revisions = new DeskRevisions(this, desk, Objects.requireNonNullElse(state.staging(), DeskStaging.NONE));
         this.listener = listener;
@@ -163,7 +167,7 @@ this.positions = positions;
         LedgerState rest = state(desk().whole(), staging());
         Supplier<List<Order>> held = orders.frozen();
         PositionView view = positions.view("");
-return () -> rest.with(held.get(), rest.positions().with(view));
+        return () -> rest.with(held.get(), rest.positions().with(view));
     }
 
     /** All but the parts that can be large: the orders, the positions and the desk. */
@@ -195,7 +199,8 @@ return () -> rest.with(held.get(), rest.positions().with(view));
                 cancels.state(),
                 epochs.all(),
                 listingChecks.all(),
-                versionGaps, positions.smallParts());
+                versionGaps,
+                positions.smallParts());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -212,10 +217,10 @@ return () -> rest.with(held.get(), rest.positions().with(view));
     }
 
     public Positions positions() {
-return positions;
-}
+        return positions;
+    }
 
-public FixSession session(FixSession.Id id) {
+    public FixSession session(FixSession.Id id) {
         return sessions.get(id);
     }
 

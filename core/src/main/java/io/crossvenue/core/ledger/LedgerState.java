@@ -1,6 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.desk.DeskChange;
@@ -10,6 +9,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
@@ -47,9 +47,10 @@ public record LedgerState(
         StandingCancels.@Nullable State cancels,
         List<SessionEpoch> epochs,
         List<ListingCheck> listingChecks,
-        List<VersionGap> versionGaps, PositionState positions) {
+        List<VersionGap> versionGaps,
+        PositionState positions) {
     public LedgerState {
-positions = Objects.requireNonNullElse(positions, PositionState.NONE);
+        positions = Objects.requireNonNullElse(positions, PositionState.NONE);
         versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
         listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
         epochs = Objects.requireNonNullElse(epochs, List.of());
@@ -62,10 +63,10 @@ positions = Objects.requireNonNullElse(positions, PositionState.NONE);
     }
 
     public LedgerState with(List<Order> others) {
-return with(others, positions);
-}
+        return with(others, positions);
+    }
 
-LedgerState with(List<Order> others, PositionState held) {
+    LedgerState with(List<Order> others, PositionState held) {
         return new LedgerState(
                 lastNumber,
                 version,
@@ -88,6 +89,8 @@ LedgerState with(List<Order> others, PositionState held) {
                 refusedNames,
                 cancels,
                 epochs,
-                listingChecks, versionGaps, held);
+                listingChecks,
+                versionGaps,
+                held);
     }
 }

@@ -202,7 +202,8 @@ public final class OrderTable {
     }
 
     /** Returns the version that it replaces, if that is here. */
-@Nullable Order put(Order order) {
+    @Nullable
+    Order put(Order order) {
         long marked = byNumber.get(order.number());
         TraderOrders theirs = marked != SortedLongs.NONE && markedOpen(marked)
                 ? traders.get((int) (marked >>> Integer.SIZE))
@@ -221,10 +222,10 @@ public final class OrderTable {
     }
 
     void forgetExposures() {
-traders.forEach(TraderOrders::forgetExposures);
-}
+        traders.forEach(TraderOrders::forgetExposures);
+    }
 
-long versionOf(long number) {
+    long versionOf(long number) {
         return versionAt(byNumber.get(number));
     }
 
@@ -303,6 +304,6 @@ long versionOf(long number) {
         openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
                 - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
         theirs.put(old, order);
-return old;
+        return old;
     }
 }

@@ -1,42 +1,51 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.order.Holding;
-import java.util.List;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.Positions;
-import io.crossvenue.core.order.Side;
+import java.util.List;
+
 /** The commands that start a shard's positions. */
 public sealed interface PositionCommand extends Command {
-/** From here on the ledger keeps positions. Earlier entries replay without them. */
-record BeginPositions(int shards) implements PositionCommand {
-    @Override
-    public boolean applyTo(Ledger ledger, long atMicros) {
-        long archived = ledger.evictedThrough();
-        return ledger.positions().begin(new PositionState.Start(ledger.ids().shard(), shards, archived, archived > 0), ledger.desk(), ledger.orders()::all);
+    /** From here on the ledger keeps positions. Earlier entries replay without them. */
+    record BeginPositions(int shards) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            long archived = ledger.evictedThrough();
+            return ledger.positions()
+                    .begin(
+                            new PositionState.Start(ledger.ids().shard(), shards, archived, archived > 0),
+                            ledger.desk(),
+                            ledger.orders()::all);
+        }
     }
-}
 
-/**
- * Carries a page of the archive's holdings over. It sets each size and does not add to it, so a new leader can start again.
- *
- * @param through the archive's position when the page was read
- */
-record CarryPositions(long through, List<Holding.Named> holdings, boolean last) implements PositionCommand {
-    @Override
-    public boolean applyTo(Ledger ledger, long atMicros) {
-        ledger.requireFresh(new Checked(through, Holding.NONE));
-        Positions positions = ledger.positions();
-        for (Holding.Named held : holdings) {
-            OrderKey key = SharedNames.of(ledger.desk(), new OrderKey(held.trader(), held.contract(), ""));
-            long withOpenBuys = RiskCheck.reachByArchive(ledger, key, Side.BUY, held.holding());
-            positions.carry(key.trader(), key.contract(), withOpenBuys - positions.of(key.trader(), key.contract()).openBuy());
+    /**
+     * Carries a page of the archive's holdings over. It sets each size and does not add to it, so a new leader can start again.
+     *
+     * @param through the archive's position when the page was read
+     */
+    record CarryPositions(long through, List<Holding.Named> holdings, boolean last) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.requireFresh(new Checked(through, Holding.NONE));
+            Positions positions = ledger.positions();
+            for (Holding.Named held : holdings) {
+                OrderKey key = SharedNames.of(ledger.desk(), new OrderKey(held.trader(), held.contract(), ""));
+                long withOpenBuys = RiskCheck.reachByArchive(ledger, key, Side.BUY, held.holding());
+                positions.carry(
+                        key.trader(),
+                        key.contract(),
+                        withOpenBuys
+                                - positions.of(key.trader(), key.contract()).openBuy());
+            }
+            if (last) {
+                positions.endCarrying();
+                ledger.orders().forgetExposures();
+            }
+            return true;
         }
-        if (last) {
-            positions.endCarrying();
-            ledger.orders().forgetExposures();
-        }
-        return true;
     }
-}
 }

@@ -1,6 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.position.TraderPosition;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
@@ -21,6 +20,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.position.TraderPosition;
 
 /** The checks that every replica makes on a new order, an amendment and an intent. Each throws a {@link Refusal}. */
 public final class RiskCheck {
@@ -135,20 +135,25 @@ public final class RiskCheck {
     /** How far the trader could get in this order's direction. Open orders count whole, unknown children included. */
     private static long worstPosition(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
         Side side = terms.yesSide();
-        
+
         Order amended = ledger.orders().byNumber(replaced);
         // Busted size is never routed again.
         long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
                 ? amended.filled() - amended.netFilled()
                 : 0;
         TraderPosition held = ledger.positions().of(key.trader(), key.contract());
-long reach = ledger.positions().complete() ? side.cost(held.size()) + held.open(side) : reachByArchive(ledger, key, side, stored);
-return reach + terms.size() - busted - (amended == null ? 0 : Exposure.most(amended, side, stored.throughVersion()));
-}
+        long reach = ledger.positions().complete()
+                ? side.cost(held.size()) + held.open(side)
+                : reachByArchive(ledger, key, side, stored);
+        return reach
+                + terms.size()
+                - busted
+                - (amended == null ? 0 : Exposure.most(amended, side, stored.throughVersion()));
+    }
 
-/** The trader's position in this direction were every open order on that side to fill, for a ledger whose own positions are incomplete. */
-static long reachByArchive(Ledger ledger, OrderKey key, Side side, Holding stored) {
-return side.cost(stored.netYes() + ledger.desk().adjustments().netYes(key.trader(), key.contract()))
- + ledger.orders().indexesOf(key.trader()).exposure(key.contract(), side, stored.throughVersion());
-}
+    /** The trader's position in this direction were every open order on that side to fill, for a ledger whose own positions are incomplete. */
+    static long reachByArchive(Ledger ledger, OrderKey key, Side side, Holding stored) {
+        return side.cost(stored.netYes() + ledger.desk().adjustments().netYes(key.trader(), key.contract()))
+                + ledger.orders().indexesOf(key.trader()).exposure(key.contract(), side, stored.throughVersion());
+    }
 }

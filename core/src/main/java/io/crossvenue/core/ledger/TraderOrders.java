@@ -104,10 +104,10 @@ public final class TraderOrders {
     }
 
     void forgetExposures() {
-exposures = null;
-}
+        exposures = null;
+    }
 
-void put(@Nullable Order old, Order order) {
+    void put(@Nullable Order old, Order order) {
         long number = order.number();
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);

@@ -6,6 +6,6 @@ import io.crossvenue.core.Hundredths;
 public record Holding(@Hundredths long netYes, long throughVersion) {
     public static final Holding NONE = new Holding(0, 0);
 
-/** A holding, and whose it is. */
-public record Named(String trader, String contract, Holding holding) {}
+    /** A holding, and whose it is. */
+    public record Named(String trader, String contract, Holding holding) {}
 }

@@ -3,98 +3,99 @@ package io.crossvenue.core.position;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * One trader's positions on a shard, as bytes, in the order of their contracts. It is changed in place until it has been
  * {@link #share shared}, and from then on it never changes, so any thread may read it.
  */
 final class Portfolio {
-private static final int FIRST_ROOM = 4;
+    private static final int FIRST_ROOM = 4;
 
-private String[] contracts;
-private byte[][] rows;
-private int count;
-private RetiredTotal retired;
-private boolean shared;
+    private String[] contracts;
+    private byte[][] rows;
+    private int count;
+    private RetiredTotal retired;
+    private boolean shared;
 
-Portfolio(List<String> contracts, List<byte[]> rows, RetiredTotal retired) {
-    this.contracts = contracts.toArray(String[]::new);
-    this.rows = rows.toArray(byte[][]::new);
-    count = this.rows.length;
-    this.retired = retired;
-}
-
-private Portfolio(Portfolio other) {
-    contracts = other.contracts.clone();
-    rows = other.rows.clone();
-    count = other.count;
-    retired = other.retired;
-}
-
-static Portfolio empty() {
-    return new Portfolio(List.of(), List.of(), RetiredTotal.NONE);
-}
-
-Portfolio share() {
-    shared = true;
-    return this;
-}
-
-/** Itself, or a copy if it has been shared. */
-Portfolio changeable() {
-    return shared ? new Portfolio(this) : this;
-}
-
-List<String> contracts() {
-    return Arrays.asList(contracts).subList(0, count);
-}
-
-List<byte[]> rows() {
-    return Arrays.asList(rows).subList(0, count);
-}
-
-RetiredTotal retired() {
-    return retired;
-}
-
-/** The place of the first contract whose name follows this one. */
-int placeAfter(String contract) {
-    return Math.abs(find(contract) + 1);
-}
-
-byte @Nullable [] get(String contract) {
-    int place = find(contract);
-    return place < 0 ? null : rows[place];
-}
-
-/** Null removes the contract's row. */
-void put(String contract, byte @Nullable [] row) {
-    int place = find(contract);
-    if (place >= 0 && row != null) {
-        rows[place] = row;
-    } else if (place >= 0) {
-        shift(place + 1, -1);
-    } else if (row != null) {
-        shift(~place, 1);
-        contracts[~place] = contract;
-        rows[~place] = row;
+    Portfolio(List<String> contracts, List<byte[]> rows, RetiredTotal retired) {
+        this.contracts = contracts.toArray(String[]::new);
+        this.rows = rows.toArray(byte[][]::new);
+        count = this.rows.length;
+        this.retired = retired;
     }
-}
 
-void retire(RetiredTotal more) {
-    retired = retired.plus(more);
-}
-
-private int find(String contract) {
-    return Arrays.binarySearch(contracts, 0, count, contract);
-}
-
-private void shift(int from, int by) {
-    if (count + by > rows.length || count < rows.length / 4) {
-        contracts = Arrays.copyOf(contracts, count + count / 2 + FIRST_ROOM);
-        rows = Arrays.copyOf(rows, contracts.length);
+    private Portfolio(Portfolio other) {
+        contracts = other.contracts.clone();
+        rows = other.rows.clone();
+        count = other.count;
+        retired = other.retired;
     }
-    System.arraycopy(contracts, from, contracts, from + by, count - from);
-    System.arraycopy(rows, from, rows, from + by, count - from);
-    count += by;
-}
+
+    static Portfolio empty() {
+        return new Portfolio(List.of(), List.of(), RetiredTotal.NONE);
+    }
+
+    Portfolio share() {
+        shared = true;
+        return this;
+    }
+
+    /** Itself, or a copy if it has been shared. */
+    Portfolio changeable() {
+        return shared ? new Portfolio(this) : this;
+    }
+
+    List<String> contracts() {
+        return Arrays.asList(contracts).subList(0, count);
+    }
+
+    List<byte[]> rows() {
+        return Arrays.asList(rows).subList(0, count);
+    }
+
+    RetiredTotal retired() {
+        return retired;
+    }
+
+    /** The place of the first contract whose name follows this one. */
+    int placeAfter(String contract) {
+        return Math.abs(find(contract) + 1);
+    }
+
+    byte @Nullable [] get(String contract) {
+        int place = find(contract);
+        return place < 0 ? null : rows[place];
+    }
+
+    /** Null removes the contract's row. */
+    void put(String contract, byte @Nullable [] row) {
+        int place = find(contract);
+        if (place >= 0 && row != null) {
+            rows[place] = row;
+        } else if (place >= 0) {
+            shift(place + 1, -1);
+        } else if (row != null) {
+            shift(~place, 1);
+            contracts[~place] = contract;
+            rows[~place] = row;
+        }
+    }
+
+    void retire(RetiredTotal more) {
+        retired = retired.plus(more);
+    }
+
+    private int find(String contract) {
+        return Arrays.binarySearch(contracts, 0, count, contract);
+    }
+
+    private void shift(int from, int by) {
+        if (count + by > rows.length || count < rows.length / 4) {
+            contracts = Arrays.copyOf(contracts, count + count / 2 + FIRST_ROOM);
+            rows = Arrays.copyOf(rows, contracts.length);
+        }
+        System.arraycopy(contracts, from, contracts, from + by, count - from);
+        System.arraycopy(rows, from, rows, from + by, count - from);
+        count += by;
+    }
 }

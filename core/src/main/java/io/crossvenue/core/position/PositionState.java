@@ -3,8 +3,9 @@ package io.crossvenue.core.position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A shard's {@link Positions} as a snapshot stores them, so components are only ever added, at the end.
  *
@@ -13,35 +14,39 @@ import java.util.TreeMap;
  * @param hash of all rows and retired totals, so that replicas can compare them without reading them
  */
 public record PositionState(@Nullable Start start, List<String> venues, long hash, List<OfTrader> traders) {
-public static final PositionState NONE = new PositionState(null, List.of(), 0, List.of());
+    public static final PositionState NONE = new PositionState(null, List.of(), 0, List.of());
 
-/**
- * How positions began on a shard.
- *
- * @param shards how many the cluster has, which tells whose each adjustment is
- * @param archivedThrough orders that had ended by this version had left memory, so only their net size is known
- * @param carrying those sizes have yet to be read from the archive
- */
-public record Start(int shard, int shards, long archivedThrough, boolean carrying) {}
+    /**
+     * How positions began on a shard.
+     *
+     * @param shards how many the cluster has, which tells whose each adjustment is
+     * @param archivedThrough orders that had ended by this version had left memory, so only their net size is known
+     * @param carrying those sizes have yet to be read from the archive
+     */
+    public record Start(int shard, int shards, long archivedThrough, boolean carrying) {}
 
-/** A row for each of the contracts. */
-public record OfTrader(String trader, List<String> contracts, List<byte[]> rows, RetiredTotal retired) {
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof OfTrader that && trader.equals(that.trader) && contracts.equals(that.contracts)
-            && Arrays.deepEquals(rows.toArray(), that.rows.toArray()) && retired.equals(that.retired);
+    /** A row for each of the contracts. */
+    public record OfTrader(String trader, List<String> contracts, List<byte[]> rows, RetiredTotal retired) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof OfTrader that
+                    && trader.equals(that.trader)
+                    && contracts.equals(that.contracts)
+                    && Arrays.deepEquals(rows.toArray(), that.rows.toArray())
+                    && retired.equals(that.retired);
+        }
+
+        @Override
+        public int hashCode() {
+            return trader.hashCode();
+        }
     }
 
-    @Override
-    public int hashCode() {
-        return trader.hashCode();
+    /** With the view's rows. */
+    public PositionState with(PositionView view) {
+        List<OfTrader> all = new ArrayList<>();
+        new TreeMap<>(view.traders)
+                .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
+        return new PositionState(start, venues, hash, all);
     }
-}
-
-/** With the view's rows. */
-public PositionState with(PositionView view) {
-    List<OfTrader> all = new ArrayList<>();
-    new TreeMap<>(view.traders).forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
-    return new PositionState(start, venues, hash, all);
-}
 }

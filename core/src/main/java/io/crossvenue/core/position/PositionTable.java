@@ -1,124 +1,131 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.desk.Resolution;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.function.Function;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossvenue.core.desk.Resolution;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /** Holds a shard's positions by trader, with each contract's sums and a hash of the whole. */
 final class PositionTable {
-/** An array's header and padding, and the references to a row in its portfolio and its contract. */
-private static final int ROW_OVERHEAD_BYTES = 36;
+    /** An array's header and padding, and the references to a row in its portfolio and its contract. */
+    private static final int ROW_OVERHEAD_BYTES = 36;
 
-private final List<String> venues;
-private final Map<String, Portfolio> traders = new HashMap<>();
-private final Map<String, DeskHolding> contracts = new HashMap<>();
-private long hash;
-private long bytes;
+    private final List<String> venues;
+    private final Map<String, Portfolio> traders = new HashMap<>();
+    private final Map<String, DeskHolding> contracts = new HashMap<>();
+    private long hash;
+    private long bytes;
 
-PositionTable(PositionState state) {
-    venues = new ArrayList<>(state.venues());
-    Map<String, String> names = new HashMap<>();
-    for (PositionState.OfTrader stored : state.traders()) {
-        List<String> shared = stored.contracts().stream().map(name -> names.computeIfAbsent(name, Function.identity())).toList();
-        traders.put(stored.trader(), new Portfolio(shared, stored.rows(), stored.retired()));
-        hash += hashOf(stored.trader(), stored.retired());
-        for (int i = 0; i < shared.size(); i++) {
-            byte[] row = stored.rows().get(i);
-            count(stored.trader(), shared.get(i), row, 1);
-            sum(stored.trader(), shared.get(i), TraderPosition.NONE, PositionFormat.read(row, venues));
+    PositionTable(PositionState state) {
+        venues = new ArrayList<>(state.venues());
+        Map<String, String> names = new HashMap<>();
+        for (PositionState.OfTrader stored : state.traders()) {
+            List<String> shared = stored.contracts().stream()
+                    .map(name -> names.computeIfAbsent(name, Function.identity()))
+                    .toList();
+            traders.put(stored.trader(), new Portfolio(shared, stored.rows(), stored.retired()));
+            hash += hashOf(stored.trader(), stored.retired());
+            for (int i = 0; i < shared.size(); i++) {
+                byte[] row = stored.rows().get(i);
+                count(stored.trader(), shared.get(i), row, 1);
+                sum(stored.trader(), shared.get(i), TraderPosition.NONE, PositionFormat.read(row, venues));
+            }
         }
     }
-}
 
-/** It shares every row. */
-PositionTable(PositionTable other) {
-    venues = new ArrayList<>(other.venues);
-    other.traders.forEach((trader, own) -> traders.put(trader, own.share()));
-    contracts.putAll(other.contracts);
-    hash = other.hash;
-    bytes = other.bytes;
-}
-
-TraderPosition get(String trader, String contract) {
-    Portfolio own = traders.get(trader);
-    return PositionFormat.read(own == null ? null : own.get(contract), venues);
-}
-
-DeskHolding in(String contract) {
-    return contracts.getOrDefault(contract, DeskHolding.NONE);
-}
-
-List<String> contracts() {
-    return new ArrayList<>(contracts.keySet());
-}
-
-long bytes() {
-    return bytes;
-}
-
-PositionState smallParts(PositionState.@Nullable Start start) {
-    return new PositionState(start, List.copyOf(venues), hash, List.of());
-}
-
-/** Of one trader, or of all if the name is empty. */
-PositionView view(String trader) {
-    Portfolio own = traders.get(trader);
-    return new PositionView(venues, trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own));
-}
-
-void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
-    Portfolio own = changeable(trader);
-    byte[] old = own.get(contract);
-    TraderPosition was = PositionFormat.read(old, venues);
-    TraderPosition now = change.apply(was);
-    byte[] row = now.hasTraded() || now.openBuy() != 0 || now.openSell() != 0 ? PositionFormat.write(now, venues) : null;
-    own.put(contract, row);
-    count(trader, contract, old, -1);
-    count(trader, contract, row, 1);
-    sum(trader, contract, was, now);
-}
-
-/** Moves what each trader made in the contract into that trader's lasting total. */
-void retire(String contract, Resolution results) {
-    for (String trader : in(contract).traders()) {
-        RetiredTotal made = RetiredTotal.of(Valuation.of(contract, get(trader, contract), results, Valuation.NO_MARK));
-        changeable(trader).retire(made);
-        hash += hashOf(trader, made);
-        change(trader, contract, TraderPosition::onlyOpenOrders);
+    /** It shares every row. */
+    PositionTable(PositionTable other) {
+        venues = new ArrayList<>(other.venues);
+        other.traders.forEach((trader, own) -> traders.put(trader, own.share()));
+        contracts.putAll(other.contracts);
+        hash = other.hash;
+        bytes = other.bytes;
     }
-    keep(contract, in(contract).onlyOpenOrders());
-}
 
-private Portfolio changeable(String trader) {
-    return traders.compute(trader, (name, own) -> own == null ? Portfolio.empty() : own.changeable());
-}
-
-private void sum(String trader, String contract, TraderPosition was, TraderPosition now) {
-    keep(contract, in(contract).after(trader, was, now));
-}
-
-private void keep(String contract, DeskHolding holding) {
-    if (holding.isEmpty()) {
-        contracts.remove(contract);
-    } else {
-        contracts.put(contract, holding);
+    TraderPosition get(String trader, String contract) {
+        Portfolio own = traders.get(trader);
+        return PositionFormat.read(own == null ? null : own.get(contract), venues);
     }
-}
 
-private void count(String trader, String contract, byte @Nullable [] row, int sign) {
-    if (row != null) {
-        hash += sign * (31L * trader.hashCode() + contract.hashCode() | 1) * Arrays.hashCode(row);
-        bytes += sign * ((long) row.length + ROW_OVERHEAD_BYTES);
+    DeskHolding in(String contract) {
+        return contracts.getOrDefault(contract, DeskHolding.NONE);
     }
-}
 
-/** The hash of a sum of totals is the sum of their hashes. */
-private static long hashOf(String trader, RetiredTotal total) {
-    return (trader.hashCode() | 1) * (total.cashMicros() + 31 * (total.feesMicros() + 31 * (total.realizedMicros() + 31 * total.uncosted())));
-}
+    List<String> contracts() {
+        return new ArrayList<>(contracts.keySet());
+    }
+
+    long bytes() {
+        return bytes;
+    }
+
+    PositionState smallParts(PositionState.@Nullable Start start) {
+        return new PositionState(start, List.copyOf(venues), hash, List.of());
+    }
+
+    /** Of one trader, or of all if the name is empty. */
+    PositionView view(String trader) {
+        Portfolio own = traders.get(trader);
+        return new PositionView(venues, trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own));
+    }
+
+    void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
+        Portfolio own = changeable(trader);
+        byte[] old = own.get(contract);
+        TraderPosition was = PositionFormat.read(old, venues);
+        TraderPosition now = change.apply(was);
+        byte[] row =
+                now.hasTraded() || now.openBuy() != 0 || now.openSell() != 0 ? PositionFormat.write(now, venues) : null;
+        own.put(contract, row);
+        count(trader, contract, old, -1);
+        count(trader, contract, row, 1);
+        sum(trader, contract, was, now);
+    }
+
+    /** Moves what each trader made in the contract into that trader's lasting total. */
+    void retire(String contract, Resolution results) {
+        for (String trader : in(contract).traders()) {
+            RetiredTotal made =
+                    RetiredTotal.of(Valuation.of(contract, get(trader, contract), results, Valuation.NO_MARK));
+            changeable(trader).retire(made);
+            hash += hashOf(trader, made);
+            change(trader, contract, TraderPosition::onlyOpenOrders);
+        }
+        keep(contract, in(contract).onlyOpenOrders());
+    }
+
+    private Portfolio changeable(String trader) {
+        return traders.compute(trader, (name, own) -> own == null ? Portfolio.empty() : own.changeable());
+    }
+
+    private void sum(String trader, String contract, TraderPosition was, TraderPosition now) {
+        keep(contract, in(contract).after(trader, was, now));
+    }
+
+    private void keep(String contract, DeskHolding holding) {
+        if (holding.isEmpty()) {
+            contracts.remove(contract);
+        } else {
+            contracts.put(contract, holding);
+        }
+    }
+
+    private void count(String trader, String contract, byte @Nullable [] row, int sign) {
+        if (row != null) {
+            hash += sign * (31L * trader.hashCode() + contract.hashCode() | 1) * Arrays.hashCode(row);
+            bytes += sign * ((long) row.length + ROW_OVERHEAD_BYTES);
+        }
+    }
+
+    /** The hash of a sum of totals is the sum of their hashes. */
+    private static long hashOf(String trader, RetiredTotal total) {
+        return (trader.hashCode() | 1)
+                * (total.cashMicros()
+                        + 31 * (total.feesMicros() + 31 * (total.realizedMicros() + 31 * total.uncosted())));
+    }
 }

@@ -3,55 +3,56 @@ package io.crossvenue.core.position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
 /** Some traders' positions as they stood at one moment. Any thread may read it. */
 public final class PositionView {
-final List<String> venues;
-final Map<String, Portfolio> traders;
+    final List<String> venues;
+    final Map<String, Portfolio> traders;
 
-/** Hears one trader's position in one contract. */
-public interface Visitor {
-    void visit(String trader, String contract, TraderPosition position);
-}
-
-PositionView(List<String> venues, Map<String, Portfolio> traders) {
-    this.venues = List.copyOf(venues);
-    this.traders = new HashMap<>(traders);
-    traders.values().forEach(Portfolio::share);
-}
-
-/** Up to so many of the contracts in which the trader has a position, in order, from the one after this name. */
-public List<String> contractsOf(String trader, String after, int limit) {
-    Portfolio own = traders.get(trader);
-    if (own == null) {
-        return List.of();
+    /** Hears one trader's position in one contract. */
+    public interface Visitor {
+        void visit(String trader, String contract, TraderPosition position);
     }
-    int from = own.placeAfter(after);
-    return own.contracts().subList(from, Math.min(own.contracts().size(), from + limit));
-}
 
-/** Null if the trader has neither traded the contract nor has an open order in it. */
-public @Nullable TraderPosition of(String trader, String contract) {
-    Portfolio own = traders.get(trader);
-    byte[] row = own == null ? null : own.get(contract);
-    return row == null ? null : PositionFormat.read(row, venues);
-}
+    PositionView(List<String> venues, Map<String, Portfolio> traders) {
+        this.venues = List.copyOf(venues);
+        this.traders = new HashMap<>(traders);
+        traders.values().forEach(Portfolio::share);
+    }
 
-public void forEach(Predicate<String> contracts, Visitor visitor) {
-    traders.forEach((trader, own) -> {
-        List<String> names = own.contracts();
-        List<byte[]> rows = own.rows();
-        for (int i = 0; i < names.size(); i++) {
-            if (contracts.test(names.get(i))) {
-                visitor.visit(trader, names.get(i), PositionFormat.read(rows.get(i), venues));
-            }
+    /** Up to so many of the contracts in which the trader has a position, in order, from the one after this name. */
+    public List<String> contractsOf(String trader, String after, int limit) {
+        Portfolio own = traders.get(trader);
+        if (own == null) {
+            return List.of();
         }
-    });
-}
+        int from = own.placeAfter(after);
+        return own.contracts().subList(from, Math.min(own.contracts().size(), from + limit));
+    }
 
-/** Of all its traders together. */
-public RetiredTotal retired() {
-    return traders.values().stream().map(Portfolio::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus);
-}
+    /** Null if the trader has neither traded the contract nor has an open order in it. */
+    public @Nullable TraderPosition of(String trader, String contract) {
+        Portfolio own = traders.get(trader);
+        byte[] row = own == null ? null : own.get(contract);
+        return row == null ? null : PositionFormat.read(row, venues);
+    }
+
+    public void forEach(Predicate<String> contracts, Visitor visitor) {
+        traders.forEach((trader, own) -> {
+            List<String> names = own.contracts();
+            List<byte[]> rows = own.rows();
+            for (int i = 0; i < names.size(); i++) {
+                if (contracts.test(names.get(i))) {
+                    visitor.visit(trader, names.get(i), PositionFormat.read(rows.get(i), venues));
+                }
+            }
+        });
+    }
+
+    /** Of all its traders together. */
+    public RetiredTotal retired() {
+        return traders.values().stream().map(Portfolio::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus);
+    }
 }

@@ -7,14 +7,18 @@ package io.crossvenue.core.position;
  * @param uncosted how many positions retired with no known cost or payout
  */
 public record RetiredTotal(long cashMicros, long feesMicros, long realizedMicros, long uncosted) {
-public static final RetiredTotal NONE = new RetiredTotal(0, 0, 0, 0);
+    public static final RetiredTotal NONE = new RetiredTotal(0, 0, 0, 0);
 
-static RetiredTotal of(Valuation last) {
-    boolean known = last.uncosted() == 0 && last.byVenue().values().stream().allMatch(size -> size == 0);
-    return new RetiredTotal(last.cashMicros(), last.feesMicros(), known ? last.cashMicros() : 0, known ? 0 : 1);
-}
+    static RetiredTotal of(Valuation last) {
+        boolean known = last.uncosted() == 0 && last.byVenue().values().stream().allMatch(size -> size == 0);
+        return new RetiredTotal(last.cashMicros(), last.feesMicros(), known ? last.cashMicros() : 0, known ? 0 : 1);
+    }
 
-public RetiredTotal plus(RetiredTotal other) {
-    return new RetiredTotal(cashMicros + other.cashMicros, feesMicros + other.feesMicros, realizedMicros + other.realizedMicros, uncosted + other.uncosted);
-}
+    public RetiredTotal plus(RetiredTotal other) {
+        return new RetiredTotal(
+                cashMicros + other.cashMicros,
+                feesMicros + other.feesMicros,
+                realizedMicros + other.realizedMicros,
+                uncosted + other.uncosted);
+    }
 }

@@ -1,14 +1,15 @@
 package io.crossvenue.core.position;
 
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What one trader holds of one contract, and has paid for it.
  *
@@ -18,81 +19,91 @@ import java.util.function.UnaryOperator;
  * @param openBuy the YES that open orders may yet buy
  */
 public record TraderPosition(Cost cost, List<Part> parts, long carried, long openBuy, long openSell) {
-static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, 0, 0);
+    static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, 0, 0);
 
-/** One venue's share. Its cash is what was received there, less what was paid and the fees. */
-public record Part(String venue, Cost cost, long cashMicros, long feesMicros) {}
+    /** One venue's share. Its cash is what was received there, less what was paid and the fees. */
+    public record Part(String venue, Cost cost, long cashMicros, long feesMicros) {}
 
-public long size() {
-    return cost.size() + carried;
-}
-
-public long open(Side side) {
-    return side == Side.BUY ? openBuy : openSell;
-}
-
-/** What an order adds to {@link #open}. */
-public static long unfilled(@Nullable Order order) {
-    if (order == null || order.isFinal()) {
-        return 0;
+    public long size() {
+        return cost.size() + carried;
     }
-    Terms amending = order.amending();
-    return Math.max(0, Math.max(order.terms().size(), amending == null ? 0 : amending.size()) - order.filled());
-}
 
-/** The position once each venue that has a result has paid. Results can be corrected, so this is never stored. */
-public TraderPosition paidOut(Resolution results) {
-    TraderPosition paid = this;
-    for (int i = 0; !results.isEmpty() && i < parts.size(); i++) {
-        Part part = parts.get(i);
-        Payout payout = results.on(part.venue);
-        paid = payout == null ? paid : paid.plus(new Booking(part.venue, -part.cost.size(), payout.price(), 0));
+    public long open(Side side) {
+        return side == Side.BUY ? openBuy : openSell;
     }
-    return paid;
-}
 
-/** False if it has only open orders. */
-public boolean hasTraded() {
-    return !parts.isEmpty() || carried != 0;
-}
-
-TraderPosition plus(Booking trade) {
-    return change(trade.venue(), held -> held.trade(trade.size(), trade.price()), trade.cashMicros(), trade.feeMicros());
-}
-
-/** A trade that has been booked now has other figures. */
-TraderPosition corrected(Booking was, Booking now) {
-    long more = now.size() - was.size();
-    UnaryOperator<Cost> correction = held -> {
-        Cost repriced = held.reprice(was.size(), now.price() - was.price());
-        return Math.abs(now.size()) < Math.abs(was.size()) ? repriced.bust(-more, now.price()) : repriced.trade(more, now.price());
-    };
-    return change(now.venue(), correction, now.cashMicros() - was.cashMicros(), now.feeMicros() - was.feeMicros());
-}
-
-TraderPosition plusOpen(Side side, long size) {
-    return new TraderPosition(cost, parts, carried, openBuy + (side == Side.BUY ? size : 0), openSell + (side == Side.SELL ? size : 0));
-}
-
-TraderPosition plusCarried(long size) {
-    return new TraderPosition(cost, parts, carried + size, openBuy, openSell);
-}
-
-TraderPosition onlyOpenOrders() {
-    return new TraderPosition(Cost.NONE, List.of(), 0, openBuy, openSell);
-}
-
-private TraderPosition change(String venue, UnaryOperator<Cost> change, long cashMicros, long feeMicros) {
-    List<Part> next = new ArrayList<>(parts);
-    int place = 0;
-    while (place < next.size() && !next.get(place).venue.equals(venue)) {
-        place++;
+    /** What an order adds to {@link #open}. */
+    public static long unfilled(@Nullable Order order) {
+        if (order == null || order.isFinal()) {
+            return 0;
+        }
+        Terms amending = order.amending();
+        return Math.max(0, Math.max(order.terms().size(), amending == null ? 0 : amending.size()) - order.filled());
     }
-    if (place == next.size()) {
-        next.add(new Part(venue, Cost.NONE, 0, 0));
+
+    /** The position once each venue that has a result has paid. Results can be corrected, so this is never stored. */
+    public TraderPosition paidOut(Resolution results) {
+        TraderPosition paid = this;
+        for (int i = 0; !results.isEmpty() && i < parts.size(); i++) {
+            Part part = parts.get(i);
+            Payout payout = results.on(part.venue);
+            paid = payout == null ? paid : paid.plus(new Booking(part.venue, -part.cost.size(), payout.price(), 0));
+        }
+        return paid;
     }
-    Part old = next.get(place);
-    next.set(place, new Part(venue, change.apply(old.cost), old.cashMicros + cashMicros, old.feesMicros + feeMicros));
-    return new TraderPosition(change.apply(cost), next, carried, openBuy, openSell);
-}
+
+    /** False if it has only open orders. */
+    public boolean hasTraded() {
+        return !parts.isEmpty() || carried != 0;
+    }
+
+    TraderPosition plus(Booking trade) {
+        return change(
+                trade.venue(), held -> held.trade(trade.size(), trade.price()), trade.cashMicros(), trade.feeMicros());
+    }
+
+    /** A trade that has been booked now has other figures. */
+    TraderPosition corrected(Booking was, Booking now) {
+        long more = now.size() - was.size();
+        UnaryOperator<Cost> correction = held -> {
+            Cost repriced = held.reprice(was.size(), now.price() - was.price());
+            return Math.abs(now.size()) < Math.abs(was.size())
+                    ? repriced.bust(-more, now.price())
+                    : repriced.trade(more, now.price());
+        };
+        return change(now.venue(), correction, now.cashMicros() - was.cashMicros(), now.feeMicros() - was.feeMicros());
+    }
+
+    TraderPosition plusOpen(Side side, long size) {
+        return new TraderPosition(
+                cost,
+                parts,
+                carried,
+                openBuy + (side == Side.BUY ? size : 0),
+                openSell + (side == Side.SELL ? size : 0));
+    }
+
+    TraderPosition plusCarried(long size) {
+        return new TraderPosition(cost, parts, carried + size, openBuy, openSell);
+    }
+
+    TraderPosition onlyOpenOrders() {
+        return new TraderPosition(Cost.NONE, List.of(), 0, openBuy, openSell);
+    }
+
+    private TraderPosition change(String venue, UnaryOperator<Cost> change, long cashMicros, long feeMicros) {
+        List<Part> next = new ArrayList<>(parts);
+        int place = 0;
+        while (place < next.size() && !next.get(place).venue.equals(venue)) {
+            place++;
+        }
+        if (place == next.size()) {
+            next.add(new Part(venue, Cost.NONE, 0, 0));
+        }
+        Part old = next.get(place);
+        next.set(
+                place,
+                new Part(venue, change.apply(old.cost), old.cashMicros + cashMicros, old.feesMicros + feeMicros));
+        return new TraderPosition(change.apply(cost), next, carried, openBuy, openSell);
+    }
 }

@@ -1,9 +1,10 @@
 package io.crossvenue.core.position;
 
-import java.util.Map;
-import java.util.OptionalLong;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Sizes;
+import java.util.Map;
+import java.util.OptionalLong;
+
 /**
  * A position as users see it, after payouts and at a mark, or the sum of several.
  *
@@ -18,19 +19,35 @@ import io.crossvenue.core.money.Sizes;
  * @param valued how many have both a cost and a mark
  */
 public record Valuation(
-    String name, long size, Map<String, Long> byVenue, long carried, long cashMicros, long feesMicros, long basisMicros,
-    long realizedMicros, long markMicros, long unrealizedMicros, long exposureMicros, long openBuy, long openSell,
-    int positions, int uncosted, int unmarked, int valued) {
-public static final long NO_MARK = -1;
+        String name,
+        long size,
+        Map<String, Long> byVenue,
+        long carried,
+        long cashMicros,
+        long feesMicros,
+        long basisMicros,
+        long realizedMicros,
+        long markMicros,
+        long unrealizedMicros,
+        long exposureMicros,
+        long openBuy,
+        long openSell,
+        int positions,
+        int uncosted,
+        int unmarked,
+        int valued) {
+    public static final long NO_MARK = -1;
 
-public static Valuation of(String contract, TraderPosition position, Resolution results, long markMicros) {
-    ValuationSum sum = new ValuationSum();
-    sum.add(position, results, markMicros);
-    return sum.figures(contract);
-}
+    public static Valuation of(String contract, TraderPosition position, Resolution results, long markMicros) {
+        ValuationSum sum = new ValuationSum();
+        sum.add(position, results, markMicros);
+        return sum.figures(contract);
+    }
 
-/** What a contract cost before fees. Empty if nothing is held, or if some has no known cost. */
-public OptionalLong averageMicros() {
-    return size == 0 || uncosted > 0 ? OptionalLong.empty() : OptionalLong.of(Sizes.eachMicros(Long.signum(size) * basisMicros, Math.abs(size)));
-}
+    /** What a contract cost before fees. Empty if nothing is held, or if some has no known cost. */
+    public OptionalLong averageMicros() {
+        return size == 0 || uncosted > 0
+                ? OptionalLong.empty()
+                : OptionalLong.of(Sizes.eachMicros(Long.signum(size) * basisMicros, Math.abs(size)));
+    }
 }

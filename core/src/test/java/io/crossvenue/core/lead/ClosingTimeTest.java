@@ -60,13 +60,15 @@ class ClosingTimeTest {
     }
 
     @Test
-    void removingAWrongSymbolTakesItsVenuesResultAwayAndTheContractTradesAgain() {
+    void aContractTradesAgainOnceAWrongSymbolIsRemovedAndItsResultWithdrawn() {
         shard.change(new DeskChange.Resolve(List.of(new Payout("C", "B", 0, true, 0))));
         shard.waitMillis(1);
         assertEnded();
 
         Contract closed = shard.ledger.desk().contract("C");
         shard.change(new DeskChange.PutContracts(List.of(closed.with("", List.of(closed.on("A"))))));
+        assertThatThrownBy(() -> shard.buy(TimeInForce.IOC)).hasMessageContaining("contract C is closed");
+        shard.change(new DeskChange.WithdrawResults("C"));
 
         assertThat(shard.order(shard.buy(TimeInForce.GTC)).stop()).isNull();
     }

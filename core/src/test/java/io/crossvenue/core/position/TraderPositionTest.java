@@ -1,97 +1,110 @@
 package io.crossvenue.core.position;
 
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Map;
-import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Sizes;
-import java.util.SplittableRandom;
 import io.crossvenue.core.order.Terms;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class TraderPositionTest {
-private static final Booking CHEAP = buy(100, 4_000);
+    private static final Booking CHEAP = buy(100, 4_000);
 
-@Test
-void aBustTakesItsFillOutAtItsOwnPrice() {
-    Valuation held = figures(bust(TraderPosition.NONE.plus(CHEAP).plus(buy(100, 6_000)), CHEAP));
+    @Test
+    void aBustTakesItsFillOutAtItsOwnPrice() {
+        Valuation held = figures(bust(TraderPosition.NONE.plus(CHEAP).plus(buy(100, 6_000)), CHEAP));
 
-    assertThat(held.size()).isEqualTo(100_00);
-    assertThat(held.averageMicros()).hasValue(600_000);
-    assertThat(held.realizedMicros()).isZero();
-}
-
-@ParameterizedTest
-@ValueSource(ints = {50, 100, 150})
-void theBustOfASaleBringsItsContractsBackAtTheirCost(int sold) {
-    Booking sale = buy(-sold, 7_000);
-
-    assertThat(figures(bust(TraderPosition.NONE.plus(CHEAP).plus(sale), sale))).isEqualTo(figures(TraderPosition.NONE.plus(CHEAP)));
-}
-
-@Test
-void aFillThatCrossesZeroOpensTheRestAtItsOwnPrice() {
-    Valuation held = figures(TraderPosition.NONE.plus(CHEAP).plus(buy(-150, 7_000)));
-
-    assertThat(held.size()).isEqualTo(-50_00);
-    assertThat(held.averageMicros()).hasValue(700_000);
-    assertThat(held.realizedMicros()).isEqualTo(30_000_000);
-    assertThat(held.unrealizedMicros()).isEqualTo(10_000_000);
-}
-
-@Test
-void aNewPriceIsAsIfTheFillHadBeenAtIt() {
-    Booking dearer = new Booking("alder", 100_00, 4_500, 70_000);
-
-    assertThat(figures(TraderPosition.NONE.plus(CHEAP).corrected(CHEAP, dearer))).isEqualTo(figures(TraderPosition.NONE.plus(dearer)));
-}
-
-@Test
-void eachVenuePaysItsOwnPart() {
-    TraderPosition hedged = TraderPosition.NONE.plus(CHEAP).plus(new Booking("birch", -100_00, 4_500, 0));
-
-    Valuation paid = Valuation.of("C0", hedged, new Resolution(List.of(new Payout("C0", "alder", 10_000, true, 1))), Valuation.NO_MARK);
-
-    assertThat(paid.byVenue()).isEqualTo(Map.of("alder", 0L, "birch", -100_00L));
-    assertThat(paid.size()).isEqualTo(-100_00);
-    assertThat(paid.cashMicros()).isEqualTo(105_000_000);
-}
-
-@ParameterizedTest
-@ValueSource(ints = {1, 2, 3})
-void whateverIsBookedTheProfitIsTheCashPlusTheSizeAtTheMark(int seed) {
-    SplittableRandom random = new SplittableRandom(seed);
-    List<Booking> standing = new ArrayList<>();
-    List<String> venues = new ArrayList<>();
-    TraderPosition position = TraderPosition.NONE;
-    for (int step = 0; step < 1_000; step++) {
-        if (!standing.isEmpty() && random.nextInt(3) == 0) {
-            position = bust(position, standing.remove(random.nextInt(standing.size())));
-        } else {
-            standing.add(new Booking("v" + random.nextInt(3), random.nextLong(-Terms.SIZE_MAX, Terms.SIZE_MAX), random.nextInt(10_001), random.nextInt(1_000)));
-            position = position.plus(standing.get(standing.size() - 1));
-        }
-        Valuation held = figures(position);
-
-        assertThat(PositionFormat.read(PositionFormat.write(position, venues), venues)).isEqualTo(position);
-        assertThat(held.size()).isEqualTo(standing.stream().mapToLong(Booking::size).sum());
-        assertThat(held.cashMicros()).isEqualTo(standing.stream().mapToLong(Booking::cashMicros).sum());
-        assertThat(held.realizedMicros() + held.unrealizedMicros()).isEqualTo(held.cashMicros() + held.size() * 5_000);
+        assertThat(held.size()).isEqualTo(100_00);
+        assertThat(held.averageMicros()).hasValue(600_000);
+        assertThat(held.realizedMicros()).isZero();
     }
-}
 
-private static Booking buy(long contracts, int price) {
-    return new Booking("alder", Sizes.of(contracts), price, 0);
-}
+    @ParameterizedTest
+    @ValueSource(ints = {50, 100, 150})
+    void theBustOfASaleBringsItsContractsBackAtTheirCost(int sold) {
+        Booking sale = buy(-sold, 7_000);
 
-private static TraderPosition bust(TraderPosition position, Booking fill) {
-    return position.corrected(fill, new Booking(fill.venue(), 0, fill.price(), 0));
-}
+        assertThat(figures(bust(TraderPosition.NONE.plus(CHEAP).plus(sale), sale)))
+                .isEqualTo(figures(TraderPosition.NONE.plus(CHEAP)));
+    }
 
-private static Valuation figures(TraderPosition position) {
-    return Valuation.of("C0", position, Resolution.NONE, 500_000);
-}
+    @Test
+    void aFillThatCrossesZeroOpensTheRestAtItsOwnPrice() {
+        Valuation held = figures(TraderPosition.NONE.plus(CHEAP).plus(buy(-150, 7_000)));
+
+        assertThat(held.size()).isEqualTo(-50_00);
+        assertThat(held.averageMicros()).hasValue(700_000);
+        assertThat(held.realizedMicros()).isEqualTo(30_000_000);
+        assertThat(held.unrealizedMicros()).isEqualTo(10_000_000);
+    }
+
+    @Test
+    void aNewPriceIsAsIfTheFillHadBeenAtIt() {
+        Booking dearer = new Booking("alder", 100_00, 4_500, 70_000);
+
+        assertThat(figures(TraderPosition.NONE.plus(CHEAP).corrected(CHEAP, dearer)))
+                .isEqualTo(figures(TraderPosition.NONE.plus(dearer)));
+    }
+
+    @Test
+    void eachVenuePaysItsOwnPart() {
+        TraderPosition hedged = TraderPosition.NONE.plus(CHEAP).plus(new Booking("birch", -100_00, 4_500, 0));
+
+        Valuation paid = Valuation.of(
+                "C0", hedged, new Resolution(List.of(new Payout("C0", "alder", 10_000, true, 1))), Valuation.NO_MARK);
+
+        assertThat(paid.byVenue()).isEqualTo(Map.of("alder", 0L, "birch", -100_00L));
+        assertThat(paid.size()).isEqualTo(-100_00);
+        assertThat(paid.cashMicros()).isEqualTo(105_000_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void whateverIsBookedTheProfitIsTheCashPlusTheSizeAtTheMark(int seed) {
+        SplittableRandom random = new SplittableRandom(seed);
+        List<Booking> standing = new ArrayList<>();
+        List<String> venues = new ArrayList<>();
+        TraderPosition position = TraderPosition.NONE;
+        for (int step = 0; step < 1_000; step++) {
+            if (!standing.isEmpty() && random.nextInt(3) == 0) {
+                position = bust(position, standing.remove(random.nextInt(standing.size())));
+            } else {
+                standing.add(new Booking(
+                        "v" + random.nextInt(3),
+                        random.nextLong(-Terms.SIZE_MAX, Terms.SIZE_MAX),
+                        random.nextInt(10_001),
+                        random.nextInt(1_000)));
+                position = position.plus(standing.get(standing.size() - 1));
+            }
+            Valuation held = figures(position);
+
+            assertThat(PositionFormat.read(PositionFormat.write(position, venues), venues))
+                    .isEqualTo(position);
+            assertThat(held.size())
+                    .isEqualTo(standing.stream().mapToLong(Booking::size).sum());
+            assertThat(held.cashMicros())
+                    .isEqualTo(standing.stream().mapToLong(Booking::cashMicros).sum());
+            assertThat(held.realizedMicros() + held.unrealizedMicros())
+                    .isEqualTo(held.cashMicros() + held.size() * 5_000);
+        }
+    }
+
+    private static Booking buy(long contracts, int price) {
+        return new Booking("alder", Sizes.of(contracts), price, 0);
+    }
+
+    private static TraderPosition bust(TraderPosition position, Booking fill) {
+        return position.corrected(fill, new Booking(fill.venue(), 0, fill.price(), 0));
+    }
+
+    private static Valuation figures(TraderPosition position) {
+        return Valuation.of("C0", position, Resolution.NONE, 500_000);
+    }
 }

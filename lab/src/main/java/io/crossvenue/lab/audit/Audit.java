@@ -19,9 +19,9 @@ public final class Audit {
     public static final String FAULT_RECORD = "faults.jsonl";
 
     /** The routers' answers about positions at the end of the run. Without it, positions are not checked. */
-public static final String POSITION_RECORD = "positions.jsonl";
+    public static final String POSITION_RECORD = "positions.jsonl";
 
-private Audit() {}
+    private Audit() {}
 
     public static Report of(Path folder) {
         return of(folder, Options.STRICT);
@@ -75,8 +75,8 @@ private Audit() {}
         RunFacts run = new RunFacts();
         PriceCheck prices = new PriceCheck(run, violations);
         PositionCheck positions = new PositionCheck(run, violations);
-Records records = new Records(byKey, byOrder, run, prices, positions, violations);
-records.readPositions(client.resolveSibling(POSITION_RECORD));
+        Records records = new Records(byKey, byOrder, run, prices, positions, violations);
+        records.readPositions(client.resolveSibling(POSITION_RECORD));
         records.readFaults(client.resolveSibling(FAULT_RECORD));
         records.readClient(client);
         for (Path venue : venues) {
@@ -100,7 +100,7 @@ records.readPositions(client.resolveSibling(POSITION_RECORD));
             expiry.add(parent);
             ends.add(parent);
             prices.add(parent);
-positions.add(parent);
+            positions.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, ends.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
@@ -110,7 +110,7 @@ positions.add(parent);
         expiry.check();
         ends.check();
         prices.check();
-positions.check();
+        positions.check();
         byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }

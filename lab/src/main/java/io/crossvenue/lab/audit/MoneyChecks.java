@@ -1,9 +1,7 @@
 package io.crossvenue.lab.audit;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /** Compares the prices and fees that a trader was shown with the venues' own, and with what it was shown before. */
@@ -87,7 +85,7 @@ final class MoneyChecks {
         if (trades.stream().anyMatch(trade -> trade.t > run.heardUntil())) {
             return;
         }
-        
+
         long most = parent.reports.stream()
                 .max(Comparator.comparingLong(report -> report.corrections))
                 .orElseThrow()

@@ -64,13 +64,15 @@ final class Parent {
     }
 
     /** The fills that were not busted, each with its latest figures. */
-List<Line> standingFills() {
-Map<List<String>, Line> standing = new HashMap<>();
-Stream.concat(fills().stream(), corrections().stream()).forEach(trade -> standing.compute(List.of(trade.id, trade.key), (fill, old) -> trade.sizeChange < 0 ? null : trade));
-return List.copyOf(standing.values());
-}
+    List<Line> standingFills() {
+        Map<List<String>, Line> standing = new HashMap<>();
+        Stream.concat(fills().stream(), corrections().stream())
+                .forEach(trade -> standing.compute(
+                        List.of(trade.id, trade.key), (fill, old) -> trade.sizeChange < 0 ? null : trade));
+        return List.copyOf(standing.values());
+    }
 
-List<Line> requests(Line.Kind kind, String childId) {
+    List<Line> requests(Line.Kind kind, String childId) {
         return requests.stream()
                 .filter(request -> request.kind == kind && request.id.equals(childId))
                 .toList();

@@ -31,11 +31,17 @@ final class Records {
     private final LinePartitions byOrder;
     private final RunFacts run;
     private final PriceCheck prices;
-private final PositionCheck positions;
+    private final PositionCheck positions;
     private final Violations violations;
 
-    Records(LinePartitions byKey, LinePartitions byOrder, RunFacts run, PriceCheck prices, PositionCheck positions, Violations violations) {
-this.positions = positions;
+    Records(
+            LinePartitions byKey,
+            LinePartitions byOrder,
+            RunFacts run,
+            PriceCheck prices,
+            PositionCheck positions,
+            Violations violations) {
+        this.positions = positions;
         this.prices = prices;
         this.byKey = byKey;
         this.byOrder = byOrder;
@@ -50,12 +56,12 @@ this.positions = positions;
     }
 
     void readPositions(Path file) throws IOException {
-if (Files.exists(file)) {
-read(file, positions::read);
-}
-}
+        if (Files.exists(file)) {
+            read(file, positions::read);
+        }
+    }
 
-void readClient(Path file) throws IOException {
+    void readClient(Path file) throws IOException {
         read(file, fields -> {
             switch (fields.text("event")) {
                 case "run" -> run.declare(fields);
@@ -89,7 +95,7 @@ void readClient(Path file) throws IOException {
                 case "state" -> facts.state(fields);
                 case "close" -> facts.upset(t);
                 case "resolve" -> positions.resolved(venue, fields);
-case "best" -> prices.read(venue, fields);
+                case "best" -> prices.read(venue, fields);
                 case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));
                 case "cancelRead" -> byOrder.add(ofChild(Kind.CANCEL_READ, venue, fields));
                 case "order" -> byOrder.add(child(venue, fields));

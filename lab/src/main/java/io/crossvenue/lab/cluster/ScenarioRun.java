@@ -63,7 +63,7 @@ public final class ScenarioRun {
             watch(traded, stage.over());
         }
         moreFigures.putAll(usage.figures());
-new FinalPositions(cluster).record();
+        new FinalPositions(cluster).record();
         cluster.close();
     }
 

@@ -34,18 +34,26 @@ final class Channel {
     }
 
     /** Makes one call on a connection of its own. A refusal counts as a failure. */
-static <T> void callOnce(Loop home, SimRouter router, Function<Front, CompletableFuture<T>> request, Consumer<T> answer, Consumer<String> onFailure) {
-Channel channel = new Channel(home, router, onFailure);
-channel.call(request, result -> {
-channel.close();
-answer.accept(result);
-}, refusal -> {
-channel.close();
-onFailure.accept(refusal.detail());
-});
-}
+    static <T> void callOnce(
+            Loop home,
+            SimRouter router,
+            Function<Front, CompletableFuture<T>> request,
+            Consumer<T> answer,
+            Consumer<String> onFailure) {
+        Channel channel = new Channel(home, router, onFailure);
+        channel.call(
+                request,
+                result -> {
+                    channel.close();
+                    answer.accept(result);
+                },
+                refusal -> {
+                    channel.close();
+                    onFailure.accept(refusal.detail());
+                });
+    }
 
-void send(Consumer<Front> request) {
+    void send(Consumer<Front> request) {
         if (far != null) {
             far.loop.schedule(ONE_WAY_NS, () -> request.accept(far.front));
         }

@@ -99,9 +99,13 @@ final class MarketTrouble {
     }
 
     private void insist(DeskChange change, Runnable then) {
-        Channel.callOnce(desk, cluster.routers.get(random.nextInt(cluster.routers.size())), front -> front.change(SimCluster.OPERATOR, change), changed -> then.run(),
-why -> desk.schedule(RETRY_NS, () -> insist(change, then)));
-}
+        Channel.callOnce(
+                desk,
+                cluster.routers.get(random.nextInt(cluster.routers.size())),
+                front -> front.change(SimCluster.OPERATOR, change),
+                changed -> then.run(),
+                why -> desk.schedule(RETRY_NS, () -> insist(change, then)));
+    }
 
     private String anyVenue() {
         return scenario.venueNames().get(random.nextInt(scenario.venues().size()));

@@ -1,7 +1,7 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.lab.audit.PositionRecord;
 import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.audit.PositionRecord;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.client.ClientRecord;
@@ -84,7 +84,8 @@ public final class Simulation {
     /** Records that the simulator did not write may be a real desk's, and are never replaced. */
     private static void clearEarlierRun(Path folder) throws IOException {
         boolean ours = Files.exists(folder.resolve(MARKER));
-        for (String name : List.of(Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Audit.FAULT_RECORD, Audit.POSITION_RECORD, Report.FILE)) {
+        for (String name : List.of(
+                Audit.VENUE_RECORDS, Audit.CLIENT_RECORD, Audit.FAULT_RECORD, Audit.POSITION_RECORD, Report.FILE)) {
             if (!ours && Files.exists(folder.resolve(name))) {
                 throw new IllegalArgumentException(folder + " already has '" + name
                         + "', which the simulator did not make; choose another folder");
@@ -104,11 +105,11 @@ public final class Simulation {
         faults.writeTo(folder.resolve(Audit.FAULT_RECORD));
         checker.tradersLeft(new MoneyCheck(cluster.venues, world.wallMicros()));
         boolean quiesced = quiesceAndInspect();
-if (quiesced) {
-try (PositionRecord positions = new PositionRecord(folder)) {
-new SimPositions(desk, cluster, setup.scenario(), positions).record(world);
-}
-}
+        if (quiesced) {
+            try (PositionRecord positions = new PositionRecord(folder)) {
+                new SimPositions(desk, cluster, setup.scenario(), positions).record(world);
+            }
+        }
         long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;
         boolean aged = retentionMillis > 0;
         if (aged) {

@@ -1,15 +1,12 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.core.desk.Adjustment;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.crossvenue.core.position.Valuation;
 import static io.crossvenue.lab.history.Routers.buy;
 import static io.crossvenue.lab.history.Routers.key;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.config.ClusterInit;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -28,6 +25,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
@@ -40,9 +38,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -92,7 +92,7 @@ class BusyFoldersTest extends ReleasedFolders {
             assertThat(desk.contract("C1").termsOn("alder").minSize()).isEqualTo(5_00);
             HALVES.forEach(half -> checkFix(routers, half));
             checkPositions(routers, orders);
-checkHolding(routers, orders);
+            checkHolding(routers, orders);
         }
     }
 
@@ -104,23 +104,35 @@ checkHolding(routers, orders);
     }
 
     private static void checkPositions(Routers routers, List<Order> orders) {
-List<Valuation> held = routers.ask(front -> front.positions("ann", "", "", 10)).rows();
+        List<Valuation> held =
+                routers.ask(front -> front.positions("ann", "", "", 10)).rows();
 
-assertThat(held.stream().collect(Collectors.toMap(Valuation::name, Valuation::size)))
- .isEqualTo(orders.stream().collect(Collectors.groupingBy(order -> order.key().contract(), Collectors.summingLong(Order::netYes))));
-assertThat(held).allMatch(row -> row.size() == row.carried() + row.byVenue().get("alder"));
-for (Valuation row : held.stream().filter(each -> each.carried() != 0).toList()) {
-Adjustment placing = new Adjustment(row.name(), "ann", row.name(), "alder", row.carried(), 5_000, 0, "", "operator", 0, true);
-routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))));
-Valuation placed = routers.ask(front -> front.positions("ann", row.name(), "", 1)).rows().get(0);
+        assertThat(held.stream().collect(Collectors.toMap(Valuation::name, Valuation::size)))
+                .isEqualTo(orders.stream()
+                        .collect(Collectors.groupingBy(
+                                order -> order.key().contract(), Collectors.summingLong(Order::netYes))));
+        assertThat(held)
+                .allMatch(row -> row.size() == row.carried() + row.byVenue().getOrDefault("alder", 0L));
+        for (Valuation row : held.stream().filter(each -> each.carried() != 0).toList()) {
+            Adjustment placing = new Adjustment(
+                    row.name(), "ann", row.name(), "alder", row.carried(), 5_000, 0, "", "operator", 0, true);
+            // This world has the seed of the one that wrote the folder, so its first changes have tokens that pass for
+            // repeats.
+            routers.await(() -> routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))))
+                            .adjustments()
+                            .get(placing.id())
+                    != null);
+            Valuation placed = routers.ask(front -> front.positions("ann", row.name(), "", 1))
+                    .rows()
+                    .get(0);
 
-assertThat(row.averageMicros()).isEmpty();
-assertThat(placed.byVenue()).isEqualTo(Map.of("alder", row.size()));
-assertThat(placed.averageMicros()).isPresent();
-}
-}
+            assertThat(row.averageMicros()).isEmpty();
+            assertThat(placed.byVenue()).isEqualTo(Map.of("alder", row.size()));
+            assertThat(placed.averageMicros()).isPresent();
+        }
+    }
 
-/** The position limit leaves room for just what the orders' fills and open sizes have not taken. */
+    /** The position limit leaves room for just what the orders' fills and open sizes have not taken. */
     private static void checkHolding(Routers routers, List<Order> orders) {
         long taken = orders.stream()
                 .filter(order -> order.key().contract().equals("C0"))

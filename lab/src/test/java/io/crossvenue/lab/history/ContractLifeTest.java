@@ -120,17 +120,18 @@ class ContractLifeTest {
 
     @Test
     void aNameThatWasHeldAtItsEndReturnsWithNoPosition() {
-change(new DeskChange.SetLimits("ann", new Limits(0, 0, 0, 300, 0, 0)));
+        change(new DeskChange.SetLimits("ann", new Limits(0, 0, 0, 300, 0, 0)));
         routers.trade("bought", 250);
         change(RESOLVE);
         routers.runFor(3 * RETENTION_MILLIS);
         assertThat(desk().contracts()).isEmpty();
         assertThat(desk().ends().retired()).isEmpty();
-routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
-change(listAgain());
-routers.runFor(500);
-assertThat(routers.trade("again", 300).filled()).isEqualTo(300_00);
-assertThat(refusal(front -> front.submit(Routers.key("over"), Routers.buy(1)))).contains("could reach 301");
+        routers.ask(front -> front.checkListings(List.of(SUCCESSOR)));
+        change(listAgain());
+        routers.runFor(500);
+        assertThat(routers.trade("again", 300).filled()).isEqualTo(300_00);
+        assertThat(refusal(front -> front.submit(Routers.key("over"), Routers.buy(1))))
+                .contains("could reach 301");
     }
 
     @Test

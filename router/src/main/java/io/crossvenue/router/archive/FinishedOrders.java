@@ -4,7 +4,6 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of one shard's stored orders. A list holds one {@link OrderPage} at most. */
@@ -38,5 +37,5 @@ public interface FinishedOrders {
     Holding holding(String trader, String contract);
 
     /** The next page of all holdings, by trader and then contract. It is empty after the last. */
-List<Holding.Named> holdingsAfter(String trader, String contract);
+    List<Holding.Named> holdingsAfter(String trader, String contract);
 }

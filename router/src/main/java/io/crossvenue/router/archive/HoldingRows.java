@@ -54,11 +54,11 @@ final class HoldingRows {
     }
 
     /** The lowest key above all the rows of this holding. */
-static byte[] after(String trader, String contract) {
-return Rows.above(counterOf(Rows.holding(trader, contract)));
-}
+    static byte[] after(String trader, String contract) {
+        return Rows.above(counterOf(Rows.holding(trader, contract)));
+    }
 
-/** Looks at one more page of the bases, if any are left. */
+    /** Looks at one more page of the bases, if any are left. */
     void survey(List<Change> changes) {
         if (surveyFrom != null) {
             ArchiveMessage.Holdings page = page(surveyFrom, 0);
@@ -113,7 +113,7 @@ return Rows.above(counterOf(Rows.holding(trader, contract)));
                 changes.add(new Change(Table.GENERAL, held.key(), Codec.encode(held.holding())));
                 changes.add(new Change(Table.GENERAL, oldCounterOf(held.key()), null));
                 changes.add(new Change(Table.GENERAL, counterOf(held.key()), null));
-                
+
                 highest = Math.max(highest, held.holding().throughVersion());
             }
         }

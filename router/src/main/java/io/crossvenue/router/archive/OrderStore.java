@@ -1,8 +1,5 @@
 package io.crossvenue.router.archive;
 
-import java.util.Arrays;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -13,13 +10,12 @@ import io.crossvenue.platform.Tables.Table;
 import io.crossvenue.router.Codec;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +59,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             Landmark.checkAndMove(tables, position);
             TradeTimes.begin(tables, position);
             holdings = new HoldingRows(tables);
-            
+
             recent = Unindexed.stored(tables);
             rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
@@ -182,15 +178,18 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     @Override
     public synchronized List<Holding.Named> holdingsAfter(String trader, String contract) {
-NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
-byte[] from = HoldingRows.after(trader, contract);
-ArchiveMessage.Holdings indexed = holdings.page(from);
-indexed.holdings().forEach(held -> keys.add(held.key()));
-recent.holders((who, what) -> keys.add(Rows.holding(who, what)));
-List<Holding.Named> page = new ArrayList<>();
-keys.tailSet(from).stream().limit(PAGE_ROWS).forEach(key -> Rows.holder(key, (who, what) -> page.add(new Holding.Named(who, what, holding(who, what)))));
-return page;
-}
+        NavigableSet<byte[]> keys = new TreeSet<>(Arrays::compareUnsigned);
+        byte[] from = HoldingRows.after(trader, contract);
+        ArchiveMessage.Holdings indexed = holdings.page(from);
+        indexed.holdings().forEach(held -> keys.add(held.key()));
+        recent.holders((who, what) -> keys.add(Rows.holding(who, what)));
+        List<Holding.Named> page = new ArrayList<>();
+        keys.tailSet(from).stream()
+                .limit(PAGE_ROWS)
+                .forEach(key ->
+                        Rows.holder(key, (who, what) -> page.add(new Holding.Named(who, what, holding(who, what)))));
+        return page;
+    }
 
     @Override
     public synchronized void close() {
@@ -228,7 +227,9 @@ return page;
         if (recent.through() > recent.after) {
             List<Change> changes = new ArrayList<>();
             List<Change> counters = new ArrayList<>(recent.size());
-            recent.writeTo(new OrderIndexes.Writer(changes), (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
+            recent.writeTo(
+                    new OrderIndexes.Writer(changes),
+                    (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
             Unindexed next = recent.next();
             changes.add(next.mark());
             counters.addAll(changes);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.crossvenue.core.order.OrderKey;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiConsumer;
 
 /**
@@ -15,7 +14,7 @@ import java.util.function.BiConsumer;
 final class Rows {
     static final byte[] COPIED_THROUGH = {'c'};
     static final byte[] FORMAT = {'f'};
-    
+
     static final byte[] INDEXED = {'i'};
     static final byte[] LANDMARK = {'l'};
     static final byte[] MARKS = {'m'};

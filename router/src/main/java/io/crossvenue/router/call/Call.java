@@ -1,6 +1,5 @@
 package io.crossvenue.router.call;
 
-import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
@@ -17,6 +16,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
+import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.session.FixSession;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -117,16 +117,16 @@ public sealed interface Call {
     record ShowBook(String contract, Outcome outcome) implements Call {}
 
     /**
- * A page of a trader's positions, for a {@link Read}. Answered with {@link Notice.PositionsAre}.
- *
- * @param contract empty for all, from the one that follows {@code after}
- */
-record ShowPositions(String trader, String contract, String after, int limit) implements Call {}
+     * A page of a trader's positions, for a {@link Read}. Answered with {@link Notice.PositionsAre}.
+     *
+     * @param contract empty for all, from the one that follows {@code after}
+     */
+    record ShowPositions(String trader, String contract, String after, int limit) implements Call {}
 
-/** For a {@link Read}. An empty name stands for all. Answered with {@link Notice.PositionsAre}. */
-record SumPositions(Grouping by, String trader, String contract) implements Call {}
+    /** For a {@link Read}. An empty name stands for all. Answered with {@link Notice.PositionsAre}. */
+    record SumPositions(Grouping by, String trader, String contract) implements Call {}
 
-/** Answered with {@link Notice.QuoteIs}. */
+    /** Answered with {@link Notice.QuoteIs}. */
     record ShowQuote(String trader, String contract, Terms terms) implements Call {}
 
     /** Answered with {@link Notice.HealthIs}. */

@@ -1,7 +1,5 @@
 package io.crossvenue.router.call;
 
-import io.crossvenue.core.position.Valuation;
-import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
@@ -11,6 +9,8 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
@@ -88,9 +88,9 @@ public sealed interface Notice {
     record BookIs(long id, MergedBook book) implements Notice {}
 
     /** Positions or their sums, which count the shard's trades through this version. */
-record PositionsAre(long id, List<Valuation> rows, RetiredTotal retired, long version) implements Notice {}
+    record PositionsAre(long id, List<Valuation> rows, RetiredTotal retired, long version) implements Notice {}
 
-/** A quote. */
+    /** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}
 
     /** The shard's health. */

@@ -1,7 +1,5 @@
 package io.crossvenue.router.front;
 
-import io.crossvenue.core.position.Grouping;
-import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
@@ -25,6 +23,8 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
@@ -313,24 +313,29 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
-return readPositions(new Call.ShowPositions(trader, contract, after, limit));
-}
+    public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
+        return readPositions(new Call.ShowPositions(trader, contract, after, limit));
+    }
 
-@Override
-public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
-return readPositions(new Call.SumPositions(by, trader, contract));
-}
+    @Override
+    public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
+        return readPositions(new Call.SumPositions(by, trader, contract));
+    }
 
-private CompletableFuture<PositionPage> readPositions(Call query) {
-List<CompletableFuture<Notice.PositionsAre>> parts = allShards().stream().map(shard -> read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast)).toList();
-return map(Futures.all(parts), all -> new PositionPage(
- all.stream().flatMap(part -> part.rows().stream()).toList(),
- all.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
- new Cursor(all.stream().map(Notice.PositionsAre::version).toList())));
-}
+    private CompletableFuture<PositionPage> readPositions(Call query) {
+        List<CompletableFuture<Notice.PositionsAre>> parts = allShards().stream()
+                .map(shard -> read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast))
+                .toList();
+        return map(
+                Futures.all(parts),
+                all -> new PositionPage(
+                        all.stream().flatMap(part -> part.rows().stream()).toList(),
+                        all.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
+                        new Cursor(
+                                all.stream().map(Notice.PositionsAre::version).toList())));
+    }
 
-@Override
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return read(
                 shardOf(contract),

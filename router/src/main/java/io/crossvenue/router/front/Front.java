@@ -1,8 +1,5 @@
 package io.crossvenue.router.front;
 
-import io.crossvenue.core.position.Valuation;
-import io.crossvenue.core.position.Grouping;
-import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -22,6 +19,9 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
@@ -173,16 +173,16 @@ public interface Front {
     CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions);
 
     /**
- * A trader's positions: up to {@code limit} from each shard, in no order.
- *
- * @param contract empty for those whose names follow {@code after}
- */
-CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit);
+     * A trader's positions: up to {@code limit} from each shard, in no order.
+     *
+     * @param contract empty for those whose names follow {@code after}
+     */
+    CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit);
 
-/** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
-CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
+    /** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
+    CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
 
-CompletableFuture<MergedBook> book(String contract, Outcome outcome);
+    CompletableFuture<MergedBook> book(String contract, Outcome outcome);
 
     /** Fails as this trader's order would, if a kill switch or a limit forbids it. */
     CompletableFuture<Quote> quote(String trader, String contract, Terms terms);
@@ -252,9 +252,9 @@ CompletableFuture<MergedBook> book(String contract, Outcome outcome);
     record Accepted(Order order, boolean changed) {}
 
     /** Positions, and the cursor from which an order stream gives what they lack. */
-record PositionPage(List<Valuation> rows, RetiredTotal retired, Cursor streamCursor) {}
+    record PositionPage(List<Valuation> rows, RetiredTotal retired, Cursor streamCursor) {}
 
-/** Either the order that had the id, or until when the id is barred. */
+    /** Either the order that had the id, or until when the id is barred. */
     record CancelledById(@Nullable Accepted order, long barredUntilMicros) {}
 
     /**

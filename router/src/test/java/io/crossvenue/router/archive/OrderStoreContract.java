@@ -1,7 +1,5 @@
 package io.crossvenue.router.archive;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static io.crossvenue.router.archive.Finished.heldByT0;
 import static io.crossvenue.router.archive.Finished.nth;
 import static io.crossvenue.router.archive.Finished.order;
@@ -21,7 +19,9 @@ import io.crossvenue.platform.Tables;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,7 +254,7 @@ abstract class OrderStoreContract {
                 Tables.Table.GENERAL,
                 new byte[] {1},
                 new byte[] {-1},
-                (key, value) -> key[0] == 'h'  || key[0] == 'w' || key.length == 1 || left.add(key));
+                (key, value) -> key[0] == 'h' || key[0] == 'w' || key.length == 1 || left.add(key));
         assertThat(left).isEmpty();
         assertThat(holdingsIn(store, "C0")).containsOnlyKeys("T0", "T1", "T2");
     }
@@ -336,13 +336,15 @@ abstract class OrderStoreContract {
                 .hasMessageContaining("format 4");
     }
 
-/** By trader, from all the pages of holdings. */
-private static Map<String, Holding> holdingsIn(OrderStore store, String contract) {
-List<Holding.Named> all = new ArrayList<>();
-for (List<Holding.Named> page = store.holdingsAfter("", ""); all.addAll(page); ) {
-Holding.Named last = page.get(page.size() - 1);
-page = store.holdingsAfter(last.trader(), last.contract());
-}
-return all.stream().filter(held -> held.contract().equals(contract)).collect(Collectors.toMap(Holding.Named::trader, Holding.Named::holding));
-}
+    /** By trader, from all the pages of holdings. */
+    private static Map<String, Holding> holdingsIn(OrderStore store, String contract) {
+        List<Holding.Named> all = new ArrayList<>();
+        for (List<Holding.Named> page = store.holdingsAfter("", ""); all.addAll(page); ) {
+            Holding.Named last = page.get(page.size() - 1);
+            page = store.holdingsAfter(last.trader(), last.contract());
+        }
+        return all.stream()
+                .filter(held -> held.contract().equals(contract))
+                .collect(Collectors.toMap(Holding.Named::trader, Holding.Named::holding));
+    }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.router.format;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -56,6 +57,8 @@ public final class AnyValue {
             return random.nextBoolean();
         } else if (raw == String.class) {
             return pick(TEXTS);
+        } else if (raw == byte[].class) {
+            return BigInteger.valueOf(number()).toByteArray();
         } else if (raw.isEnum()) {
             return pick(raw.getEnumConstants());
         }

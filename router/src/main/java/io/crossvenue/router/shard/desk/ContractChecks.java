@@ -3,7 +3,6 @@ package io.crossvenue.router.shard.desk;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractRules;
-import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.ledger.ContractUse;
@@ -11,9 +10,6 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
-import io.crossvenue.core.order.Holding;
-import io.crossvenue.router.call.Caller;
-import io.crossvenue.router.shard.leader.ArchiveLookup;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.List;
 import java.util.Map;
@@ -28,34 +24,37 @@ import java.util.stream.Collectors;
 public final class ContractChecks {
     private final LeaderTerm term;
     private final Market market;
-    
 
     public ContractChecks(LeaderTerm term, Market market) {
         this.term = term;
         this.market = market;
-        
     }
 
     /** Throws a {@link Refusal} unless the contracts may be saved. */
-public void checkListings(List<Contract> proposed) {
+    public void checkListings(List<Contract> proposed) {
         ContractRules.check(ahead().desk(), new DeskChange.PutContracts(proposed));
         Relisting.check(ahead(), proposed);
 
         for (Contract contract : proposed) {
-String name = contract.name();
-if (market.keeps(name) && isAnotherMarket(contract)) {
-refuseIf(unpaid(name).map(held -> held + " in " + name + ", which would count against the market that takes this name."
- + " List that market under a name of its own, or first take the positions out with 'admin adjust'"));
-}
-}
-}
+            String name = contract.name();
+            if (market.keeps(name) && isAnotherMarket(contract)) {
+                refuseIf(
+                        unpaid(name)
+                                .map(
+                                        held -> held + " in " + name
+                                                + ", which would count against the market that takes this name."
+                                                + " List that market under a name of its own, or first take the positions out with 'admin adjust'"));
+            }
+        }
+    }
 
-/** The same for taking a contract out of the desk. */
-public void checkRetirement(String name) {
-refuseIf(new ContractUse(ahead(), Set.of(name)).unfinished(name)
- .or(() -> unpaid(name).map(held -> held + "; resolve the contract first"))
- .map(why -> name + " cannot retire while " + why));
-}
+    /** The same for taking a contract out of the desk. */
+    public void checkRetirement(String name) {
+        refuseIf(new ContractUse(ahead(), Set.of(name))
+                .unfinished(name)
+                .or(() -> unpaid(name).map(held -> held + "; resolve the contract first"))
+                .map(why -> name + " cannot retire while " + why));
+    }
 
     /**
      * A symbol that was wrong is corrected beside others that go on trading. Any other new symbol may be that of the
@@ -77,14 +76,14 @@ refuseIf(new ContractUse(ahead(), Set.of(name)).unfinished(name)
     }
 
     private Optional<String> unpaid(String name) {
-return ahead().positions().unpaid(name, ahead().desk().ends().resolution(name));
-}
+        return ahead().positions().unpaid(name, ahead().desk().ends().resolution(name));
+    }
 
-private static void refuseIf(Optional<String> why) {
-if (why.isPresent()) {
-throw new Refusal(Refusal.Kind.CONFLICT, why.get());
-}
-}
+    private static void refuseIf(Optional<String> why) {
+        if (why.isPresent()) {
+            throw new Refusal(Refusal.Kind.CONFLICT, why.get());
+        }
+    }
 
     private Ledger ahead() {
         return term.leader.ahead();

@@ -82,7 +82,12 @@ public final class Retirements {
         Contract contract = desk.contract(name);
         return desk.ends().resolution(name).lastMicros() < keptSinceMicros()
                 && contract != null
-                && ContractState.of(desk, contract, term.wallMicros()) == ContractState.RESOLVED && committed.positions().complete() && committed.positions().unpaid(name, desk.ends().resolution(name)).isEmpty();
+                && ContractState.of(desk, contract, term.wallMicros()) == ContractState.RESOLVED
+                && committed.positions().complete()
+                && committed
+                        .positions()
+                        .unpaid(name, desk.ends().resolution(name))
+                        .isEmpty();
     }
 
     /** An archive does not age while its router is down, so the time alone does not show that the orders have gone. */

@@ -1,12 +1,12 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.ledger.OrderWeight;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.position.Positions;
 import io.crossvenue.replication.Membership;
 
 /**
@@ -51,14 +51,18 @@ public record OrderBudget(long bytesMax, long orderBytesMax) {
     }
 
     /** Positions may take as much again as orders. Past that, traders go on only in the contracts where they have one. */
-void checkPosition(Positions positions, OrderKey key) {
-if (positions.bytes() >= bytesMax && !positions.of(key.trader(), key.contract()).hasTraded()) {
-throw new Refusal(RefusalCode.NO_CAPACITY, "this shard's positions have taken the " + (bytesMax >> 20) + " MB of memory that they may; retire resolved contracts"
- + (bytesMax < SHARD_BYTES_MAX ? ", or give the routers a larger heap" : ""));
-}
-}
+    void checkPosition(Positions positions, OrderKey key) {
+        if (positions.bytes() >= bytesMax
+                && !positions.of(key.trader(), key.contract()).hasTraded()) {
+            throw new Refusal(
+                    RefusalCode.NO_CAPACITY,
+                    "this shard's positions have taken the " + (bytesMax >> 20)
+                            + " MB of memory that they may; retire resolved contracts"
+                            + (bytesMax < SHARD_BYTES_MAX ? ", or give the routers a larger heap" : ""));
+        }
+    }
 
-/** Much amended orders stop sooner, so that quoting cannot take the last room from new orders. */
+    /** Much amended orders stop sooner, so that quoting cannot take the last room from new orders. */
     void checkAmendment(OrderTable orders, Order order) {
         boolean heavy = OrderWeight.of(order) >= HEAVY_BYTES;
         require(orders, heavy ? bytesMax / 4 * 3 : bytesMax, heavy ? "much amended orders" : "open orders");

@@ -97,7 +97,7 @@ public final class OrderHandler {
                             LastWord lastWord = context.lastWord(caller);
                             lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
                             budget.checkSubmit(ahead().orders());
-budget.checkPosition(ahead().positions(), key);
+                            budget.checkPosition(ahead().positions(), key);
                             return term.leader.submit(
                                     key, call.terms(), checked, lastWord.date().earliestMicros());
                         }),
@@ -314,8 +314,7 @@ budget.checkPosition(ahead().positions(), key);
     private void check(Caller caller, OrderKey key, BiConsumer<@Nullable Order, Command.Checked> then) {
         OrderKey ofCancel = caller.envelope().timing().epoch() == null ? null : key.ofCancel(key.clientOrderId());
         Order known = ahead().orders().byKey(key);
-        boolean mustRead = needsHolding(key.trader())
-                || (ofCancel != null && lookup.surelyNew(ofCancel) == null);
+        boolean mustRead = needsHolding(key.trader()) || (ofCancel != null && lookup.surelyNew(ofCancel) == null);
         Command.Checked quick =
                 known != null ? new Command.Checked(0, Holding.NONE) : mustRead ? null : lookup.surelyNew(key);
         if (quick != null) {
@@ -337,10 +336,11 @@ budget.checkPosition(ahead().positions(), key);
     }
 
     private boolean needsHolding(String trader) {
-return !ahead().positions().complete() && ahead().desk().limitsOf(trader).position() != 0;
-}
+        return !ahead().positions().complete()
+                && ahead().desk().limitsOf(trader).position() != 0;
+    }
 
-private @Nullable Order inMemoryOr(@Nullable OrderKey key, @Nullable Order stored) {
+    private @Nullable Order inMemoryOr(@Nullable OrderKey key, @Nullable Order stored) {
         Order known = key == null ? null : ahead().orders().byKey(key);
         return known == null ? stored : known;
     }

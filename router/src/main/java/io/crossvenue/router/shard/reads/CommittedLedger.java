@@ -1,14 +1,14 @@
 package io.crossvenue.router.shard.reads;
 
-import java.util.List;
-import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.position.PositionView;
 import java.util.Iterator;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -37,16 +37,16 @@ public final class CommittedLedger {
     }
 
     /** Of one trader, or of all if the name is empty. Throws a refusal while they are incomplete. */
-PositionView positions(String trader) {
-ledger.get().positions().requireComplete();
-return ledger.get().positions().view(trader);
-}
+    PositionView positions(String trader) {
+        ledger.get().positions().requireComplete();
+        return ledger.get().positions().view(trader);
+    }
 
-List<String> heldContracts() {
-return ledger.get().positions().contracts();
-}
+    List<String> heldContracts() {
+        return ledger.get().positions().contracts();
+    }
 
-History history() {
+    History history() {
         return ledger.get().history();
     }
 

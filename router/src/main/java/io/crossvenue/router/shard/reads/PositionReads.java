@@ -1,101 +1,113 @@
 package io.crossvenue.router.shard.reads;
 
-import java.util.ArrayList;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.TraderPosition;
+import io.crossvenue.core.position.Valuation;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
-import java.util.function.Consumer;
-import io.crossvenue.core.desk.Desk;
-import java.util.concurrent.Executor;
-import io.crossvenue.core.position.Valuation;
+import io.crossvenue.router.call.Notice;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import io.crossvenue.platform.Loop;
 import java.util.Map;
-import io.crossvenue.router.call.Notice;
-import io.crossvenue.core.position.TraderPosition;
-import io.crossvenue.core.position.PositionView;
-import io.crossvenue.core.Refusal;
-import io.crossvenue.core.RefusalCode;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+
 /** Answers reads of positions. The shard's thread only freezes them and looks their marks up, in slices. Other threads do the sums. */
 public final class PositionReads {
-/** A sum of the whole desk visits every position, so only a few may wait for the worker. */
-private static final int SUMS_MAX = 8;
+    /** A sum of the whole desk visits every position, so only a few may wait for the worker. */
+    private static final int SUMS_MAX = 8;
 
-private final Loop loop;
-private final Executor worker;
-private final CommittedLedger committed;
-private final ToLongFunction<String> marks;
-private int sums;
+    private final Loop loop;
+    private final Executor worker;
+    private final CommittedLedger committed;
+    private final ToLongFunction<String> marks;
+    private int sums;
 
-public PositionReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
-    this.loop = loop;
-    this.worker = worker;
-    this.committed = committed;
-    this.marks = marks;
-}
-
-public void addTo(ReplicaReads reads) {
-    reads.on(Call.ShowPositions.class, this::show);
-    reads.on(Call.SumPositions.class, this::sum);
-}
-
-private void show(Caller caller, Call.ShowPositions call) {
-    PositionView view = committed.positions(call.trader());
-    Desk desk = committed.desk();
-    long version = committed.version();
-    List<String> contracts = call.contract().isEmpty() ? view.contractsOf(call.trader(), call.after(), call.limit()) : List.of(call.contract());
-    withMarks(contracts, found -> caller.tellLazily(() -> {
-        List<Valuation> rows = new ArrayList<>();
-        found.forEach((contract, mark) -> {
-            TraderPosition position = view.of(call.trader(), contract);
-            if (position != null) {
-                rows.add(Valuation.of(contract, position, desk.ends().resolution(contract), mark));
-            }
-        });
-        return new Notice.PositionsAre(caller.id(), rows, view.retired(), version);
-    }));
-}
-
-private void sum(Caller caller, Call.SumPositions call) {
-    if (sums == SUMS_MAX) {
-        throw new Refusal(RefusalCode.NO_CAPACITY, "too many sums of the desk's positions are under way; try again shortly");
+    public PositionReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
+        this.loop = loop;
+        this.worker = worker;
+        this.committed = committed;
+        this.marks = marks;
     }
-    PositionView view = committed.positions(call.trader());
-    Desk desk = committed.desk();
-    long version = committed.version();
-    sums++;
-    withMarks(call.contract().isEmpty() ? committed.heldContracts() : List.of(call.contract()), found -> worker.execute(() -> {
-        Notice answer = summed(caller.id(), () -> new Notice.PositionsAre(caller.id(), call.by().sum(view, desk, found), view.retired(), version));
-        loop.execute(() -> {
-            sums--;
-            caller.tellLazily(() -> answer);
-        });
-    }));
-}
 
-/** A task that throws on a worker would halt the router. */
-private static Notice summed(long id, Supplier<Notice> sum) {
-    try {
-        return sum.get();
-    } catch (ArithmeticException tooLarge) {
-        return new Notice.Refused(id, RefusalCode.UNAVAILABLE, "the positions are too large to add up");
+    public void addTo(ReplicaReads reads) {
+        reads.on(Call.ShowPositions.class, this::show);
+        reads.on(Call.SumPositions.class, this::sum);
     }
-}
 
-private void withMarks(List<String> contracts, Consumer<Map<String, Long>> then) {
-    Map<String, Long> found = new HashMap<>();
-    Iterator<String> left = contracts.iterator();
-    loop.inSlices(() -> {
-        if (!left.hasNext()) {
-            then.accept(found);
-            return false;
+    private void show(Caller caller, Call.ShowPositions call) {
+        PositionView view = committed.positions(call.trader());
+        Desk desk = committed.desk();
+        long version = committed.version();
+        List<String> contracts = call.contract().isEmpty()
+                ? view.contractsOf(call.trader(), call.after(), call.limit())
+                : List.of(call.contract());
+        withMarks(
+                contracts,
+                found -> caller.tellLazily(() -> {
+                    List<Valuation> rows = new ArrayList<>();
+                    found.forEach((contract, mark) -> {
+                        TraderPosition position = view.of(call.trader(), contract);
+                        if (position != null) {
+                            rows.add(
+                                    Valuation.of(contract, position, desk.ends().resolution(contract), mark));
+                        }
+                    });
+                    return new Notice.PositionsAre(caller.id(), rows, view.retired(), version);
+                }));
+    }
+
+    private void sum(Caller caller, Call.SumPositions call) {
+        if (sums == SUMS_MAX) {
+            throw new Refusal(
+                    RefusalCode.NO_CAPACITY, "too many sums of the desk's positions are under way; try again shortly");
         }
-        String contract = left.next();
-        found.put(contract, marks.applyAsLong(contract));
-        return true;
-    });
-}
+        PositionView view = committed.positions(call.trader());
+        Desk desk = committed.desk();
+        long version = committed.version();
+        sums++;
+        withMarks(
+                call.contract().isEmpty() ? committed.heldContracts() : List.of(call.contract()),
+                found -> worker.execute(() -> {
+                    Notice answer = summed(
+                            caller.id(),
+                            () -> new Notice.PositionsAre(
+                                    caller.id(), call.by().sum(view, desk, found), view.retired(), version));
+                    loop.execute(() -> {
+                        sums--;
+                        caller.tellLazily(() -> answer);
+                    });
+                }));
+    }
+
+    /** A task that throws on a worker would halt the router. */
+    private static Notice summed(long id, Supplier<Notice> sum) {
+        try {
+            return sum.get();
+        } catch (ArithmeticException tooLarge) {
+            return new Notice.Refused(id, RefusalCode.UNAVAILABLE, "the positions are too large to add up");
+        }
+    }
+
+    private void withMarks(List<String> contracts, Consumer<Map<String, Long>> then) {
+        Map<String, Long> found = new HashMap<>();
+        Iterator<String> left = contracts.iterator();
+        loop.inSlices(() -> {
+            if (!left.hasNext()) {
+                then.accept(found);
+                return false;
+            }
+            String contract = left.next();
+            found.put(contract, marks.applyAsLong(contract));
+            return true;
+        });
+    }
 }

@@ -1,8 +1,5 @@
 package io.crossvenue.router.shard.reads;
 
-import java.util.function.BiConsumer;
-import java.util.HashMap;
-import java.util.Map;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
@@ -21,12 +18,15 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -43,7 +43,7 @@ public final class ReplicaReads {
     private final ArchiveReader archive;
     private final StreamFollowers followers = new StreamFollowers();
     private final OrderLists lists;
-private final Map<Class<?>, BiConsumer<Caller, Call>> handlers = new HashMap<>();
+    private final Map<Class<?>, BiConsumer<Caller, Call>> handlers = new HashMap<>();
     private final Set<Caller> early = new LinkedHashSet<>();
     /** Books are merged on the fronts' threads too, so each merge borrows one. There are no more than such threads. */
     private final Deque<TakingLimits> spareLimits = new ConcurrentLinkedDeque<>();
@@ -75,11 +75,11 @@ private final Map<Class<?>, BiConsumer<Caller, Call>> handlers = new HashMap<>()
     }
 
     /** Says who answers a kind of read. The handler may throw a {@link Refusal}. */
-<C extends Call> void on(Class<C> kind, BiConsumer<Caller, C> handler) {
-handlers.put(kind, (caller, call) -> handler.accept(caller, kind.cast(call)));
-}
+    <C extends Call> void on(Class<C> kind, BiConsumer<Caller, C> handler) {
+        handlers.put(kind, (caller, call) -> handler.accept(caller, kind.cast(call)));
+    }
 
-/** The call is a {@link Call.Read}. */
+    /** The call is a {@link Call.Read}. */
     public void take(Caller caller) {
         sliced.execute(() -> attempt(caller, () -> answer(caller, read(caller).query())));
     }
@@ -144,9 +144,9 @@ handlers.put(kind, (caller, call) -> handler.accept(caller, kind.cast(call)));
 
     private void answer(Caller caller, Call query) {
         BiConsumer<Caller, Call> handler = handlers.get(query.getClass());
-if (handler != null) {
-handler.accept(caller, query);
-} else if (query instanceof Call.ShowBook show) {
+        if (handler != null) {
+            handler.accept(caller, query);
+        } else if (query instanceof Call.ShowBook show) {
             BookCopy copy = books.apply(show.contract());
             caller.tellLazily(() -> new Notice.BookIs(caller.id(), merge(copy, show.outcome())));
         } else if (query instanceof Call.Get get) {

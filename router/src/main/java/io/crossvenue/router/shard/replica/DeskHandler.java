@@ -26,12 +26,10 @@ record DeskHandler(
         handlers.on(Call.TakeStop.class, this::takeStop);
         handlers.on(Call.StageDesk.class, this::stage);
         handlers.on(Call.CheckListings.class, this::checkListings);
-        handlers.on(
-                Call.CheckRetirement.class,
-                (caller, check) -> {
-contracts.checkRetirement(check.contract());
-tellDesk(caller);
-});
+        handlers.on(Call.CheckRetirement.class, (caller, check) -> {
+            contracts.checkRetirement(check.contract());
+            tellDesk(caller);
+        });
         handlers.on(
                 Call.ShowDesk.class, (caller, show) -> confirmations.whenConfirmed(() -> caller.tell(deskAt(caller))));
         handlers.on(Call.AwaitDesk.class, this::await);
@@ -57,7 +55,7 @@ tellDesk(caller);
 
     private void checkListings(Caller caller, Call.CheckListings check) {
         contracts.checkListings(check.contracts());
-tellDesk(caller);
+        tellDesk(caller);
     }
 
     private void await(Caller caller, Call.AwaitDesk await) {

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.router.shard.desk.PositionCarrier;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.ledger.Ledger;
@@ -12,6 +11,7 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.shard.desk.ContractChecks;
 import io.crossvenue.router.shard.desk.DeskKeeper;
+import io.crossvenue.router.shard.desk.PositionCarrier;
 import io.crossvenue.router.shard.desk.ReportedResults;
 import io.crossvenue.router.shard.desk.Retirements;
 import io.crossvenue.router.shard.history.HistoryCheck;
@@ -63,7 +63,7 @@ final class LeaderService {
         new ReportedResults(context, term, committed, market).start();
         new Retirements(context, term, committed, market, lookup).start();
         new PositionCarrier(term, lookup).start();
-history = new HistoryCheck(context, term, committed, lookup);
+        history = new HistoryCheck(context, term, committed, lookup);
         new Quarantines(context, term, committed, lookup, history::unknownChild).start();
         queue = new OrderQueue<>(term, context.settings().answers().queue(), term.reports::lastedNs, new Queued());
         SharedConfirmations confirmations = new SharedConfirmations(term, term::whenConfirmed);

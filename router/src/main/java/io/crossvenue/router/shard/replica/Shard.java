@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.core.position.Valuation;
-import io.crossvenue.router.shard.reads.PositionReads;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -17,6 +15,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.position.Valuation;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaStatus;
@@ -42,6 +41,7 @@ import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.VenueReach;
 import io.crossvenue.router.shard.reads.CommittedLedger;
+import io.crossvenue.router.shard.reads.PositionReads;
 import io.crossvenue.router.shard.reads.ReplicaReads;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,8 +117,13 @@ public final class Shard implements StateMachine {
                 archive,
                 context.settings().archive().retentionMillis(),
                 this::copyBooks);
-        new PositionReads(loop, context.host().newWorker("positions-" + ids.shard()), new CommittedLedger(() -> ledger), this::markMicros).addTo(reads);
-fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
+        new PositionReads(
+                        loop,
+                        context.host().newWorker("positions-" + ids.shard()),
+                        new CommittedLedger(() -> ledger),
+                        this::markMicros)
+                .addTo(reads);
+        fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         deskCatchUp = new DeskCatchUp(context, loop, ids.shard(), new Standing());
         check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
@@ -291,11 +296,11 @@ fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
     }
 
     private long markMicros(String contract) {
-MajorityClock clock = context.clock().ofShard(ids.shard());
-return clock.known() ? termStart.latest().leader.markMicros(contract, clock.micros()) : Valuation.NO_MARK;
-}
+        MajorityClock clock = context.clock().ofShard(ids.shard());
+        return clock.known() ? termStart.latest().leader.markMicros(contract, clock.micros()) : Valuation.NO_MARK;
+    }
 
-private BookCopy copyBooks(String contract) {
+    private BookCopy copyBooks(String contract) {
         MajorityClock clock = context.clock().ofShard(ids.shard());
         if (!clock.known()) {
             throw new Refusal(Refusal.Kind.UNAVAILABLE, "this router has yet to hear most of the shard's clocks");

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.reads;
 
-import io.crossvenue.core.position.PositionState;
 import static io.crossvenue.router.archive.Finished.version;
 import static io.crossvenue.router.shard.reads.ToldNotices.CALL;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -10,6 +9,7 @@ import io.crossvenue.core.ledger.LedgerRules;
 import io.crossvenue.core.ledger.LedgerState;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.platform.Host;
 import io.crossvenue.router.archive.Finished;
 import io.crossvenue.router.archive.FinishedOrders;
@@ -58,7 +58,8 @@ class OrderListsTest implements OrderLists.Stored {
                 null,
                 List.of(),
                 List.of(),
-                List.of(), PositionState.NONE);
+                List.of(),
+                PositionState.NONE);
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this, () -> 0);
     }
