@@ -30,8 +30,7 @@ export class OrderStream {
       heartbeat: "true",
       ...(this.#cursor ? { cursor: this.#cursor } : {}),
     });
-    const url = `${routers.url.replace(/^http/, "ws")}/v1/stream?${query}`;
-    this.#socket = new WebSocket(url, ["crossvenue", `bearer.${base64url(savedKey())}`]);
+    this.#socket = openSocket(`/v1/stream?${query}`);
     this.#socket.onmessage = ({ data }) => this.#hear(JSON.parse(data));
     this.#socket.onclose = ({ code }) => {
       // An operator who is demoted gets this code too. If the key itself is gone, the call signs out.
@@ -74,6 +73,10 @@ export class OrderStream {
     this.#listener.onLiveChange();
   }
 }
+
+/** Opens a stream on the chosen router. @param {string} path */
+export const openSocket = (path) =>
+  new WebSocket(routers.url.replace(/^http/, "ws") + path, ["crossvenue", `bearer.${base64url(savedKey())}`]);
 
 /** @param {string} ascii */
 const base64url = (ascii) => btoa(ascii).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");

@@ -1,5 +1,4 @@
-import { get, path } from "../net/api.js";
-import { Poll } from "../net/poll.js";
+import { BookStream } from "../net/book-stream.js";
 import { byId, element, fill, say, tag } from "../ui/dom.js";
 import { count, micros, price } from "../ui/format.js";
 import { holdUnderPointer } from "../ui/hold.js";
@@ -10,6 +9,7 @@ const LEVELS_SHOWN = 40;
 /** Bars are scaled to the levels near the top, so that one large order far away does not flatten them. */
 const LEVELS_SCALED = 15;
 const HELD_MS = 2000;
+const HOLD_CHECK_MS = 250;
 const CENT = 10_000;
 
 /** @typedef {import("../net/types.js").Book} Book */
@@ -34,16 +34,27 @@ export function startBook(ticket) {
   /** @param {Book} next @param {string} reasonIfEmpty */
   function show(next, reasonIfEmpty = "No venue shows a price for this contract.") {
     book = next;
+    waiting = undefined;
     whenEmpty = reasonIfEmpty;
     draw();
   }
 
-  const poll = new Poll({
-    panels: [byId("book")],
-    everyMs: 250,
-    load: () =>
-      ticket.contract.name ? get(path`/v1/books/${ticket.contract.name}`, { outcome: ticket.value("outcome") }) : null,
-    show: (/** @type {Book} */ next) => (held() && book.bids.length + book.asks.length > 0) || show(next),
+  /** @type {Book | undefined} the newest book, while the pointer holds an older one on show */
+  let waiting;
+  function showUnlessHeld() {
+    if (held() && book.bids.length + book.asks.length > 0) return;
+    if (waiting) show(waiting);
+  }
+  setInterval(showUnlessHeld, HOLD_CHECK_MS);
+
+  const stream = new BookStream({
+    panel: byId("book"),
+    // Deeper than what is shown, so that it has each venue's best prices.
+    query: () => ({ contracts: ticket.contract.name, outcome: ticket.value("outcome"), depth: "100" }),
+    show: (next) => {
+      waiting = next;
+      showUnlessHeld();
+    },
     refused: (detail) => show({ bids: [], asks: [] }, detail),
   });
 
@@ -52,7 +63,7 @@ export function startBook(ticket) {
     say(byId("book-name"), name ? `${name} ${ticket.value("outcome").toUpperCase()}` : "Book");
     say(byId("book-title"), title);
     show({ bids: [], asks: [] }, name ? "" : "No contract is open. Type one's whole name, or pick it from the list.");
-    poll.restart();
+    stream.restart();
   });
   ticket.addEventListener("change", draw);
 }

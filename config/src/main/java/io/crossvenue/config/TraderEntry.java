@@ -27,16 +27,9 @@ public record TraderEntry(
             String name, @Nullable String role, @Nullable String keyHash, @Nullable LimitsEntry limits) {
         return new Trader(
                         name,
-                        role != null && Values.choice("role", role, Offered.class) == Offered.OPERATOR
-                                ? Role.OPERATOR
-                                : Role.TRADER,
+                        role == null ? Role.TRADER : Values.choice("role", role, Role.class),
                         keyHash == null ? List.of() : List.of(Keys.checkedHash(keyHash)),
                         limits == null ? Limits.UNSET : limits.over(Limits.UNSET))
                 .checked();
-    }
-
-    private enum Offered {
-        TRADER,
-        OPERATOR
     }
 }

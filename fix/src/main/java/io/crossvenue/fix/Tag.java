@@ -73,6 +73,10 @@ public final class Tag {
     public static final int NO_MSG_TYPES = 384;
     public static final int MSG_DIRECTION = 385;
     public static final int CXL_REJ_RESPONSE_TO = 434;
+    public static final int PARTY_ID_SOURCE = 447;
+    public static final int PARTY_ID = 448;
+    public static final int PARTY_ROLE = 452;
+    public static final int NO_PARTY_IDS = 453;
     public static final int TRADE_REPORT_TRANS_TYPE = 487;
     public static final int SECONDARY_EXEC_ID = 527;
     public static final int MASS_CANCEL_REQUEST_TYPE = 530;

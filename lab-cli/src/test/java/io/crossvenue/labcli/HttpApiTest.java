@@ -73,7 +73,8 @@ class HttpApiTest {
                 .as("the check can fail")
                 .contains("fees");
         // A pull needs a cluster with no majority, so PullCommandTest checks its two calls.
-        assertThat(api.neverSucceeded()).containsExactly("getPull", "pullChildren", "streamOrders");
+        assertThat(api.neverSucceeded())
+                .containsExactly("getPull", "pullChildren", "streamBooks", "streamDeskOrders", "streamOrders");
     }
 
     private void trade() throws Exception {

@@ -11,8 +11,8 @@ import java.io.StringWriter;
 import java.util.stream.Stream;
 
 /** Runs the command in this process, against a test cluster. */
-record Terminal(TestCluster cluster) {
-    record Run(int exit, String out, String err) {}
+public record Terminal(TestCluster cluster) {
+    public record Run(int exit, String out, String err) {}
 
     /** Words are split at spaces. */
     static Run execute(String line, String... more) {
@@ -26,28 +26,28 @@ record Terminal(TestCluster cluster) {
         return new Run(exit, out.toString(), err.toString());
     }
 
-    Run run(String line) {
+    public Run run(String line) {
         return execute(line, "--cluster", cluster.file().toString());
     }
 
-    String ok(String line) {
+    public String ok(String line) {
         Run run = run(line);
         assertThat(run.exit()).as("%s: %s", line, run).isZero();
         return run.out();
     }
 
-    JsonNode json(String line) throws IOException {
+    public JsonNode json(String line) throws IOException {
         return ApiClient.JSON.readTree(ok(line + " --json"));
     }
 
-    String refused(String line) {
+    public String refused(String line) {
         Run run = run(line);
         assertThat(run.exit()).as("%s: %s", line, run).isNotZero();
         return run.err();
     }
 
     /** Repeats a command until its output shows the text, whatever the spacing. The test's timeout ends the wait. */
-    void await(String line, String text) throws InterruptedException {
+    public void await(String line, String text) throws InterruptedException {
         while (!ok(line).replaceAll(" +", " ").contains(text)) {
             Thread.sleep(50);
         }

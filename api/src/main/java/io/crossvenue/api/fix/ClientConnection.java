@@ -11,6 +11,7 @@ import io.crossvenue.api.fix.session.SessionClock;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.Lease;
+import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.platform.Host;
@@ -37,6 +38,7 @@ final class ClientConnection implements SessionApplication {
     private final Runnable evict;
     private String trader = "";
     private String keyHash = "";
+    private boolean auditor;
     /** Starts trading, given the first of our numbers that the trader has not read. */
     private LongUnaryOperator start = nextExpected -> 0;
 
@@ -82,9 +84,12 @@ final class ClientConnection implements SessionApplication {
                     Refusal.Kind.NOT_ALLOWED,
                     "Password(554) is not a key of the trader named in Username(553), or else in SenderCompID(49)");
         }
+        Refusal.require(
+                known.role() != Role.AUDITOR || logon.lease() == null, "an auditor has no orders, and so no lease");
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
+        auditor = known.role() == Role.AUDITOR;
         Lease asked = logon.lease();
         lease = asked == null
                 ? null
@@ -185,6 +190,8 @@ final class ClientConnection implements SessionApplication {
                 && (holder == null || !holder.name().equals(trader))) {
             host.count(FixEvent.KEY_REVOKED);
             session.end("the key has been revoked");
+        } else if (holder != null && session.active() && auditor != (holder.role() == Role.AUDITOR)) {
+            session.end("the key's role has changed; log on again");
         }
     }
 

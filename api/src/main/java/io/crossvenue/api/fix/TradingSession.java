@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
-/** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. */
+/** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. An auditor's follows everyone's, and takes none. */
 final class TradingSession implements Front.StreamListener {
     static final int REQUESTS_MAX = 2_000;
     /** An engine replays a whole gap at once. It is read on regardless, since a cancel may be at its end. */
@@ -45,6 +45,7 @@ final class TradingSession implements Front.StreamListener {
 
     private final MassCancels massCancels;
     private final String senderCompId;
+    private final boolean dropCopy;
     private final SessionContext sessionContext;
     /** The cursor in the Logon, if it had one. */
     private final Cursor claimed;
@@ -78,7 +79,8 @@ final class TradingSession implements Front.StreamListener {
 
         Answers answers = new Answers(tasks.session(), Long.toUnsignedString(connection, Character.MAX_RADIX));
         ReportedOrders reportedOrders = new ReportedOrders();
-        Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf);
+        dropCopy = trader.role() == Role.AUDITOR;
+        Reporter reporter = new Reporter(tasks.session(), answers, reportedOrders, from, front::shardOf, dropCopy);
         turns = new StreamTurns(tasks, reporter.unsent());
         Trader viewer = trader.with(Role.TRADER).withKeyHashes(List.of());
         FirstSentOrders own = new FirstSentOrders(connection >>> 2, (connection >>> 2) + TOKENS);
@@ -100,7 +102,7 @@ final class TradingSession implements Front.StreamListener {
                         tasks.session().traderClock()),
                 logon.lease() == null ? "" : senderCompId);
         requests = new SessionRequests(tasks, sessionContext, connection);
-        subscription = front.stream(trader.name(), from, this);
+        subscription = front.stream(dropCopy ? "" : trader.name(), from, this);
     }
 
     @Override
@@ -162,6 +164,17 @@ final class TradingSession implements Front.StreamListener {
     }
 
     void handle(ApplicationRequest request) {
+        if (dropCopy) {
+            if (!request.origin().type().equals("j")) {
+                sessionContext
+                        .answers()
+                        .rejectMessage(
+                                request.origin(),
+                                Answers.UNSUPPORTED_TYPE,
+                                "an auditor's session is a drop copy, and takes no request");
+            }
+            return;
+        }
         if (request.origin().replayed()) {
             sessionContext.checkpoints().replayed(request.origin().sequence());
             if (!readingPaused) {
@@ -194,6 +207,9 @@ final class TradingSession implements Front.StreamListener {
 
     /** A cancel or replacement has got a Reject. Its ClOrdID is noted, and so is its order's name, as far as they can be read. */
     void rejected(Inbound change) {
+        if (dropCopy) {
+            return;
+        }
         try {
             String clOrdId = change.text(Tag.CL_ORD_ID);
             requests.passOver(clOrdId);

@@ -23,6 +23,8 @@ public final class Capacity {
     private final Pool streams;
     private final Pool exports;
     private final Pool operatorExports = new Pool("exports", 4, 2);
+    private final Pool dropCopies = new Pool("streams of the whole desk", 8, 4);
+    private final Pool bookStreams = new Pool("book streams", 10_000, 64);
     private final ByteBudget unreadRequests;
     private final ByteBudget unreadAnswers;
 
@@ -79,6 +81,14 @@ public final class Capacity {
         return streams;
     }
 
+    Pool dropCopies() {
+        return dropCopies;
+    }
+
+    Pool bookStreams() {
+        return bookStreams;
+    }
+
     Pool exports() {
         return exports;
     }
@@ -103,6 +113,7 @@ public final class Capacity {
                 "http.connections", "Open HTTP and WebSocket connections", () -> seated() + pendingConnections.size());
         metrics.gauge("http.in.flight", "Requests that count against the limit", requests.taken::get);
         metrics.gauge("http.streams", "Open order streams", streams.taken::get);
+        metrics.gauge("http.book.streams", "Open book streams", bookStreams.taken::get);
     }
 
     /** Places that traders take and give back, with a limit for all and a smaller one for each. */

@@ -24,6 +24,7 @@ import io.vertx.core.internal.ContextInternal;
 import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -48,6 +49,8 @@ public final class HttpApi implements AutoCloseable {
     private final AtomicBoolean closed = new AtomicBoolean();
     private final List<ApiThread> apiThreads = new CopyOnWriteArrayList<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
+
+    private volatile @Nullable BookFeed books;
 
     private record Server(ContextInternal context, HttpServer http) {
         /** A server belongs to the loop on which it is told to listen. */
@@ -112,9 +115,12 @@ public final class HttpApi implements AutoCloseable {
     private HttpServer server(Context context, Parts parts) {
         ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
         apiThreads.add(apiThread);
+        BookFeed feed = Objects.requireNonNullElseGet(books, () -> new BookFeed(apiThread));
+        books = feed;
         Origins origins = new Origins(parts.local().urls().values());
         Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
-        Handler<HttpServerRequest> handler = routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins);
+        Handler<HttpServerRequest> handler =
+                routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins, feed);
         return vertx.createHttpServer(options(address))
                 .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
                 .invalidRequestHandler(HttpApi::refuseMalformed)

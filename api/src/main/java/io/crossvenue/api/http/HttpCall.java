@@ -64,7 +64,10 @@ final class HttpCall {
     /** For a call that goes on for long: whether the key that it came with is still its trader's. */
     boolean keyValidIn(Desk desk) {
         Trader owner = desk.traderWithKeyHash(keyHash);
-        return owner != null && owner.name().equals(trader().name()) && (owner.operator() || !trader().operator());
+        return owner != null
+                && owner.name().equals(trader().name())
+                && (owner.operator() || !trader().operator())
+                && (owner.seesAll() || !trader().seesAll());
     }
 
     String path(String name) {

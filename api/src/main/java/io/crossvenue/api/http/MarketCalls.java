@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,13 +26,14 @@ final class MarketCalls {
     }
 
     CompletableFuture<HttpAnswer> book(HttpCall call) {
-        Outcome outcome = call.query("outcome").outcome();
+        Query query = call.query("outcome", "depth");
+        Outcome outcome = query.outcome();
         String contract = named(call).name();
-        return front.book(contract, outcome)
-                .thenApply(book -> HttpAnswer.ok(book, MarketJson.book(contract, outcome, loggedOn(contract))));
+        return front.book(contract, outcome, query.number("depth", MergedBook.DEPTH_MAX, MergedBook.WHOLE))
+                .thenApply(book -> HttpAnswer.ok(book, MarketJson.book(contract, outcome, loggedOn(front, contract))));
     }
 
-    private List<String> loggedOn(String contract) {
+    static List<String> loggedOn(Front front, String contract) {
         return front.replicas().stream()
                 .filter(replica -> replica.shard() == front.shardOf(contract))
                 .flatMap(replica -> replica.contact().loggedOn().stream())

@@ -32,6 +32,11 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
         return access != Access.ANYONE && !CHECKED_BY_LEADER.contains(id) && !FOR_OUTAGES.contains(id);
     }
 
+    /** Whether it changes nothing although it is a POST. */
+    boolean onlyAsks() {
+        return id.equals("quoteOrder");
+    }
+
     /** Any other change is refused if its URL has a query. */
     boolean changeTakesQuery() {
         return id.equals("cancelOrders");

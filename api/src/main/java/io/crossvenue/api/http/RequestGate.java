@@ -164,7 +164,9 @@ final class RequestGate implements Handler<RoutingContext> {
                 return rescuer();
             } else if (trader == null) {
                 throw wrongKey();
-            } else if (operation.access() != Operation.Access.TRADER && !trader.operator()) {
+            } else if (trader.role() == Role.AUDITOR && changes()) {
+                throw new Problem(HttpCode.FORBIDDEN, "an auditor's key can only read");
+            } else if (operation.access() != Operation.Access.TRADER && !trader.seesAll()) {
                 throw new Problem(HttpCode.FORBIDDEN, "this call needs an operator's key");
             }
             return trader;
@@ -284,7 +286,7 @@ final class RequestGate implements Handler<RoutingContext> {
                         return answer(authorize());
                     })
                     .whenComplete((answer, failure) -> {
-                        if (upgrade && (failure != null || answer.status() != OrderStreams.UPGRADED)) {
+                        if (upgrade && (failure != null || answer.status() != WebSockets.UPGRADED)) {
                             request.resume();
                         }
                     });
@@ -315,13 +317,17 @@ final class RequestGate implements Handler<RoutingContext> {
                     : Math.min(operation.bodyBytesMax(), Long.parseLong(length.strip()));
         }
 
+        private boolean changes() {
+            return !isRead() && !operation.onlyAsks();
+        }
+
         private boolean isRead() {
             return request.method().equals(HttpMethod.GET) || request.method().equals(HttpMethod.HEAD);
         }
 
         /** A read notes the revision before it looks at the desk, and a change after, so neither claims to show more than it does. */
         private void tellRevision(@Nullable Trader trader) {
-            if (trader != null && trader.operator()) {
+            if (trader != null && trader.seesAll()) {
                 TimingHeaders.tell(request.response(), apiThread.front().desk());
             }
         }
@@ -358,7 +364,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 watch.requested();
             }
             // An upgraded connection has no response left, and its length is no latency.
-            if (answer.status() == OrderStreams.UPGRADED) {
+            if (answer.status() == WebSockets.UPGRADED) {
                 return;
             }
             if (!isRead()) {

@@ -59,10 +59,11 @@ final class Routes {
         this.metrics = metrics;
     }
 
-    Handler<HttpServerRequest> build(StaticFiles files, Origins origins) {
+    Handler<HttpServerRequest> build(StaticFiles files, Origins origins, BookFeed books) {
         OrderCalls orders = new OrderCalls(apiThread.front());
         RequestGate submits = trader(POST, ORDERS, "submitOrder", orders::submit);
         trading(orders);
+        streams(new BookReaders(apiThread.loop(), books));
         desk();
         cluster();
         open(files);
@@ -139,10 +140,6 @@ final class Routes {
         operator(GET, "/positions", "sumPositions", positions::sum);
         add(
                 GET,
-                "/v1/stream",
-                new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, new OrderStreams(apiThread)::open));
-        add(
-                GET,
                 "/v1/fills",
                 new Operation(
                         "exportFills",
@@ -162,6 +159,20 @@ final class Routes {
         operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
         operator(POST, "/orders/:orderId/resume", "resumeOrder", bare(orders::resume));
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
+    }
+
+    private void streams(BookReaders books) {
+        WebSockets sockets = new WebSockets(apiThread);
+        Operation.Work ofTrader = call -> sockets.open(
+                call, new OrderWebSocket(apiThread, call, call.trader().name()));
+        Operation.Work ofDesk = call -> sockets.open(call, new OrderWebSocket(apiThread, call, ""));
+        Operation.Work ofBooks = call -> sockets.open(call, new BookWebSocket(apiThread, call, books));
+        add(GET, "/v1/stream", new Operation("streamOrders", Access.TRADER, capacity.streams(), 0, ofTrader));
+        add(
+                GET,
+                "/v1/admin/stream",
+                new Operation("streamDeskOrders", Access.OPERATOR, capacity.dropCopies(), 0, ofDesk));
+        add(GET, "/v1/book-stream", new Operation("streamBooks", Access.TRADER, capacity.bookStreams(), 0, ofBooks));
     }
 
     private void desk() {

@@ -49,8 +49,7 @@ final class TraderCalls {
                 ? new Trader(call.path("trader"), Role.TRADER, List.of(), Limits.UNSET)
                 : old.withKeyHashes(List.of());
         if (body.has("role")) {
-            trader = trader.with(
-                    body.choice("role", DeskJson.Role.class) == DeskJson.Role.OPERATOR ? Role.OPERATOR : Role.TRADER);
+            trader = trader.with(body.choice("role", Role.class));
         }
         return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
                 .thenApply(desk -> answer(call, desk));

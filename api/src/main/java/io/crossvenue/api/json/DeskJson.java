@@ -39,16 +39,6 @@ public final class DeskJson {
 
     private DeskJson() {}
 
-    /** What a key lets its owner do. */
-    public enum Role {
-        TRADER,
-        OPERATOR;
-
-        static Role of(Trader trader) {
-            return trader.operator() ? OPERATOR : TRADER;
-        }
-    }
-
     /** Names a key without giving it away. */
     public static String keyId(String keyHash) {
         return keyHash.substring(0, Math.min(KEY_ID_LENGTH, keyHash.length()));
@@ -218,7 +208,7 @@ public final class DeskJson {
 
     public static void trader(JsonOut out, Trader trader) {
         out.text("name", trader.name())
-                .word("role", Role.of(trader))
+                .word("role", trader.role())
                 .texts(
                         "keyIds",
                         trader.keyHashes().stream().map(DeskJson::keyId).toList())
@@ -228,12 +218,12 @@ public final class DeskJson {
     public static JsonOut.Shape<Trader> me(Desk desk) {
         return (out, me) -> {
             out.text("name", me.name())
-                    .word("role", Role.of(me))
+                    .word("role", me.role())
                     .object("limits", desk.limitsOf(me.name()), (fields, inForce) -> limits(fields, inForce, false));
             kills(
                     out,
                     desk.kills().stream()
-                            .filter(kill -> me.operator()
+                            .filter(kill -> me.seesAll()
                                     || kill.scope() != Kill.Scope.TRADER
                                     || kill.name().equals(me.name()))
                             .toList());

@@ -620,7 +620,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         throw new UnsupportedOperationException();
     }
 

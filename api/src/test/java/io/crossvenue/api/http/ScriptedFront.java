@@ -70,6 +70,7 @@ final class ScriptedFront implements Front {
     final BlockingQueue<OrderRef> cancelled = new LinkedBlockingQueue<>();
     final BlockingQueue<Timing> timings = new LinkedBlockingQueue<>();
     volatile long askedTradedSinceMicros;
+    volatile Supplier<CompletableFuture<MergedBook>> onBook = () -> refuse(Refusal.Kind.UNAVAILABLE);
     volatile Cursor booked = Cursor.START;
     volatile Supplier<CompletableFuture<?>> onCheckHeard = () -> CompletableFuture.completedFuture(true);
     volatile Function<Cursor, CompletableFuture<Page>> onPage = from -> page(null);
@@ -347,8 +348,8 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
-        return refuse(Refusal.Kind.UNAVAILABLE);
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
+        return onBook.get();
     }
 
     @Override

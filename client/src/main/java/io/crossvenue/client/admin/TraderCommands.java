@@ -41,7 +41,7 @@ final class TraderCommands {
 
         @Option(
                 names = "--role",
-                paramLabel = "trader|operator",
+                paramLabel = "trader|operator|auditor",
                 description = "Default: as it is, or trader for someone new.")
         @Nullable
         String role;

@@ -29,7 +29,7 @@ public final class ExportCommand extends ApiCommand {
     @Mixin
     TimeRange range;
 
-    @Option(names = "--desk", description = "Everyone's fills. Needs an operator's key.")
+    @Option(names = "--desk", description = "Everyone's fills. It needs an auditor's or an operator's key.")
     boolean desk;
 
     @Option(names = "--out", paramLabel = "FILE", description = "Replaces this file. Default: standard output.")

@@ -1,5 +1,6 @@
 package io.crossvenue.client.trade;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
 import java.io.IOException;
@@ -58,10 +59,32 @@ public final class MarketCommands {
         @Option(names = "--no", description = "In prices of NO.")
         boolean no;
 
+        @Option(names = "--depth", paramLabel = "N", description = "The most levels on each side, up to 100.")
+        String depth = "";
+
+        @Option(names = "--watch", description = "Show it again as it changes, until Ctrl-C.")
+        boolean watch;
+
+        @Option(names = "--count", description = "With --watch, stop after this many books.")
+        long count = Long.MAX_VALUE;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
+            String name = ApiClient.escape(contract);
+            String view = "outcome=" + (no ? "no" : "yes") + "&depth=" + ApiClient.escape(depth);
+            if (watch) {
+                StreamReader.read(api, () -> "/v1/book-stream?contracts=" + name + "&" + view, err(), book -> {
+                    print(book);
+                    return --count > 0 && !out().checkError();
+                });
+            } else {
+                print(api.get("/v1/books/" + name + "?" + view));
+            }
+        }
+
+        private void print(JsonNode merged) throws IOException {
             show(
-                    api.get("/v1/books/" + ApiClient.escape(contract) + (no ? "?outcome=no" : "")),
+                    merged,
                     (out, book) -> out.line(book, "{contract} {outcome}")
                             .section("Asks", book.path("asks"), COLUMNS)
                             .section("Bids", book.path("bids"), COLUMNS)

@@ -138,7 +138,7 @@ final class DeskFork {
         Role role = row.pick(Trader::role);
         return new Trader(
                 own.name(),
-                role == Role.OPERATOR && !other.operator() && !row.known() ? other.role() : role,
+                !other.operator() && !row.known() ? other.role() : role,
                 keyHashes,
                 limits(row.part(Trader::limits, own, other)),
                 row.pick(Trader::payForSpeed));

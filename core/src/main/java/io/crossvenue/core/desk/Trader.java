@@ -27,6 +27,11 @@ public record Trader(String name, Role role, List<String> keyHashes, Limits limi
         return role == Role.OPERATOR;
     }
 
+    /** Whether this trader may read every order and the whole desk. */
+    public boolean seesAll() {
+        return role != Role.TRADER;
+    }
+
     public Trader with(Role other) {
         return new Trader(name, other, keyHashes, limits, payForSpeed);
     }

@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
@@ -140,6 +142,20 @@ public final class OrderTable {
         return LongStream.range(finished.first(), finished.end())
                 .filter(place -> finished.version(place) > version)
                 .mapToObj(this::unpack);
+    }
+
+    /** Of the orders whose newest version is above this one, the first so many in version order. It looks at every order. */
+    public Stream<Order> changedAfter(long version, int most) {
+        NavigableMap<Long, Long> first = new TreeMap<>();
+        long below = Long.MAX_VALUE;
+        for (long marked : byNumber.values()) {
+            long its = versionAt(marked);
+            if (its > version && its < below) {
+                first.put(its, marked);
+                below = first.size() > most ? first.pollLastEntry().getKey() : below;
+            }
+        }
+        return first.values().stream().map(this::at);
     }
 
     /** In version order. */

@@ -15,7 +15,6 @@ import java.util.List;
 
 /** A contract's books at one moment. Copying is quick, and any thread may then do the slower work of merging them. */
 public final class BookCopy {
-    private static final int DEPTH = 100;
 
     private final List<OnVenue> venues = new ArrayList<>();
 
@@ -26,7 +25,7 @@ public final class BookCopy {
     @SuppressWarnings("ArrayRecordComponent") // Nothing else has the array.
     private record Half(Ladder ladder, long[] own) {
         static Half of(Book book, Side maker, OwnSizes desk) {
-            Ladder ladder = book.side(maker).copy(DEPTH);
+            Ladder ladder = book.side(maker).copy(MergedBook.DEPTH_MAX);
             long[] own = new long[ladder.depth()];
             Arrays.setAll(own, rank -> Math.min(ladder.size(rank), desk.at(book, maker, ladder.price(rank))));
             return new Half(ladder, own);
@@ -46,27 +45,28 @@ public final class BookCopy {
         }
     }
 
-    public MergedBook merged(Outcome outcome, TakingLimits limits) {
+    /** Each side has the best {@code depth} levels at most. */
+    public MergedBook merged(Outcome outcome, int depth, TakingLimits limits) {
         return new MergedBook(
-                levels(outcome, Side.SELL, limits),
-                levels(outcome, Side.BUY, limits),
+                levels(outcome, Side.SELL, depth, limits),
+                levels(outcome, Side.BUY, depth, limits),
                 venues.stream().map(OnVenue::state).toList());
     }
 
     /** The levels that a taker on this side would meet, best net price first. */
-    private List<MergedBook.Row> levels(Outcome outcome, Side taker, TakingLimits limits) {
+    private List<MergedBook.Row> levels(Outcome outcome, Side taker, int depth, TakingLimits limits) {
         List<MergedBook.Row> levels = new ArrayList<>();
         for (OnVenue venue : venues) {
             Half half = outcome.side(taker, Outcome.YES) == Side.BUY ? venue.asks : venue.bids;
             Ladder ladder = half.ladder;
             TakingLimits.OfLevel limit = limits.on(venue.book, venue.rules, outcome, taker);
-            for (int rank = 0; rank < ladder.depth(); rank++) {
+            for (int rank = 0; rank < Math.min(depth, ladder.depth()); rank++) {
                 Level level =
                         Offer.level(venue.book, venue.rules, outcome, taker, ladder.price(rank), ladder.size(rank));
                 levels.add(new MergedBook.Row(level, half.own[rank], limit.of(ladder.price(rank), ladder.size(rank))));
             }
         }
         levels.sort(Comparator.comparingLong(row -> taker.cost(row.level().netMicros())));
-        return levels;
+        return List.copyOf(levels.subList(0, Math.min(depth, levels.size())));
     }
 }

@@ -75,6 +75,6 @@ class LimitToTakeTest {
     private static MergedBook book(TestShard shard, Outcome outcome, TakingLimits limits) {
         long now = shard.time.wallMicros();
         return new BookCopy(shard.market.books("C"), shard.leader.ownSizes("C", now), shard.ledger.desk(), now)
-                .merged(outcome, limits);
+                .merged(outcome, MergedBook.WHOLE, limits);
     }
 }

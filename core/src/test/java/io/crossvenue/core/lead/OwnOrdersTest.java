@@ -32,6 +32,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.BookCopy;
+import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.plan.TakingLimits;
 import io.crossvenue.core.venue.Guarantees;
@@ -523,7 +524,7 @@ class OwnOrdersTest {
         long now = shard.time.wallMicros();
         return Stream.of(shard.leader, shard.standby)
                 .map(each -> new BookCopy(shard.market.books("C"), each.ownSizes("C", now), shard.ledger.desk(), now)
-                        .merged(Outcome.YES, new TakingLimits())
+                        .merged(Outcome.YES, MergedBook.WHOLE, new TakingLimits())
                         .asks()
                         .get(0))
                 .map(row -> row.level().size() - row.own())

@@ -164,10 +164,18 @@ class MovedTargetTest extends ConsoleFixture {
         openContract(0, CLUSTER.key(11), "C0");
         aimAt("#asks tr");
 
+        browser.run("""
+                const parse = JSON.parse;
+                window.newBooks = 0;
+                JSON.parse = text => {
+                    const value = parse(text);
+                    if (value?.t && value.asks?.[0]?.price === "0.70") newBooks++;
+                    return value;
+                };
+                """);
         CLUSTER.setBook("alder", "C0", "", "0.70 100");
-        browser.hold("GET /v1/books/");
-        browser.release();
-        Browser.eventually(() -> assertThat((Long) browser.run("return held")).isGreaterThan(3));
+        Browser.eventually(
+                () -> assertThat((Long) browser.run("return newBooks")).isGreaterThan(3));
         browser.mouse(true);
         browser.mouse(false);
         browser.press("7");

@@ -21,7 +21,7 @@ public interface FinishedOrders {
     /** A trader's orders with numbers below {@code beforeNumber}, highest first. */
     List<Order> ofTrader(String trader, long beforeNumber, int limit);
 
-    /** A trader's orders with versions above {@code afterVersion}, lowest first. */
+    /** A trader's orders whose newest versions are above {@code afterVersion}, lowest first. An empty name stands for everyone. */
     List<Order> ofTraderAfter(String trader, long afterVersion, int limit);
 
     /** Everyone's orders with versions above {@code afterVersion}, lowest first. A corrected one comes again. */

@@ -127,7 +127,7 @@ final class OrderIndexes {
             if (version <= last[0]) {
                 return true;
             }
-            boolean more = tables.get(Table.GENERAL, Rows.superseded(version)) != null || visitor.test(version);
+            boolean more = isSuperseded(version) || visitor.test(version);
             last[0] = more ? version : Long.MAX_VALUE;
             return more;
         };
@@ -137,6 +137,11 @@ final class OrderIndexes {
                 Rows.traderVersions(trader, Long.MAX_VALUE),
                 (key, row) -> visitAll(ByteBuffer.wrap(row).asLongBuffer(), next));
         visitAll(LongBuffer.wrap(inMemory.build().toArray()), next);
+    }
+
+    /** Whether a correction has taken this version's place. */
+    boolean isSuperseded(long version) {
+        return tables.get(Table.GENERAL, Rows.superseded(version)) != null;
     }
 
     private static boolean visitAll(LongBuffer versions, LongPredicate visitor) {

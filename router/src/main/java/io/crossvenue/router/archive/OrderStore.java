@@ -131,7 +131,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     @Override
     public List<Order> ofTraderAfter(String trader, long afterVersion, int limit) {
         OrderPage page = new OrderPage(limit);
-        if (!page.full()) {
+        if (!page.full() && trader.isEmpty()) {
+            series.ordersAfter(
+                    Math.max(afterVersion, position.removedThrough()),
+                    (row, i) -> indexes.isSuperseded(row.version(i)) || page.add(row.order(i)));
+        } else if (!page.full()) {
             indexes.versionsAfter(recent, trader, Math.max(afterVersion, position.removedThrough()), version -> {
                 Order order = at(version);
                 return order == null || page.add(order);

@@ -96,6 +96,7 @@ public sealed interface Call {
     /**
      * Answered with {@link Notice.Changes}, again and again, until it is abandoned or refused.
      *
+     * @param trader empty for every trader
      * @param afterVersion a {@code StreamPosition}
      * @param openedAt stored orders that had ended by this version are not wanted
      */
@@ -114,7 +115,7 @@ public sealed interface Call {
     record Read(long version, DeskVersion desk, Call query) implements Call {}
 
     /** Answered with {@link Notice.BookIs}. */
-    record ShowBook(String contract, Outcome outcome) implements Call {}
+    record ShowBook(String contract, Outcome outcome, int depth) implements Call {}
 
     /**
      * A page of a trader's positions, for a {@link Read}. Answered with {@link Notice.PositionsAre}.

@@ -210,7 +210,7 @@ public final class ClusterFront implements Front {
         return read(
                 shardOf(order),
                 viewer.name(),
-                new Call.Get(owner(viewer), order),
+                new Call.Get(viewer.seesAll() ? "" : viewer.name(), order),
                 ShardReads.CONFIRMED,
                 one -> ((Notice.One) one).order());
     }
@@ -336,11 +336,11 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         return read(
                 shardOf(contract),
                 "",
-                new Call.ShowBook(contract, outcome),
+                new Call.ShowBook(contract, outcome, depth),
                 ShardReads.CONFIRMED,
                 is -> ((Notice.BookIs) is).book());
     }

@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A change carries a {@link Timing}. One that a later change has overtaken fails with {@code OVERTAKEN}. One that is too
  * old, or that may have been overtaken, fails with {@code UNAVAILABLE}.
  *
- * <p>A {@code viewer} sees only their own orders, unless they are an operator. The caller checks keys and roles.
+ * <p>A {@code viewer} sees only their own orders, unless they are an operator or an auditor. The caller checks keys and roles.
  */
 public interface Front {
     /** The newest desk heard of, under the stops that shards have taken by themselves. It is {@link Desk#EMPTY} until a leader has answered. */
@@ -182,7 +182,11 @@ public interface Front {
     /** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
     CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
 
-    CompletableFuture<MergedBook> book(String contract, Outcome outcome);
+    default CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
+        return book(contract, outcome, MergedBook.WHOLE);
+    }
+
+    CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth);
 
     /** Fails as this trader's order would, if a kill switch or a limit forbids it. */
     CompletableFuture<Quote> quote(String trader, String contract, Terms terms);

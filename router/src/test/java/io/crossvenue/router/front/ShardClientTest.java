@@ -42,7 +42,7 @@ class ShardClientTest {
     private static final Terms TERMS = new Terms(Side.BUY, Outcome.YES, 10_00, 4_000, TimeInForce.GTC, 0);
     private static final OrderRef ORDER = new OrderRef.ByKey(new OrderKey("ann", "C0", "a"));
     private static final Call GET = new Call.Get("ann", ORDER);
-    private static final Call BOOK = new Call.ShowBook("C0", Outcome.YES);
+    private static final Call BOOK = new Call.ShowBook("C0", Outcome.YES, 10);
 
     private final World world = new World(1);
     private final Host host = world.machine("front").start();

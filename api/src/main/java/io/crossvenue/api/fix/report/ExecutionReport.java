@@ -41,6 +41,9 @@ public record ExecutionReport(
     static final int PARTIAL_DECLINE = 5;
     static final int OTHER_REASON = 99;
 
+    private static final char PROPRIETARY = 'D';
+    private static final int ORDER_ORIGINATION_TRADER = 11;
+
     ExecutionReport withReason(int reason) {
         return new ExecutionReport(
                 order,
@@ -61,6 +64,15 @@ public record ExecutionReport(
 
     public void writeTo(FixWriter out) {
         writeBody(ReturnAddress.of(terms).writeTo(out));
+    }
+
+    /** For a drop copy: it names the trader, and has none of the routing fields of that trader's own engine. */
+    void writeCopyTo(FixWriter out) {
+        writeBody(out);
+        out.number(Tag.NO_PARTY_IDS, 1)
+                .text(Tag.PARTY_ID, order.key().trader())
+                .character(Tag.PARTY_ID_SOURCE, PROPRIETARY)
+                .number(Tag.PARTY_ROLE, ORDER_ORIGINATION_TRADER);
     }
 
     void writeBody(FixWriter out) {

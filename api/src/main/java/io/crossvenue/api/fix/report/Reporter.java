@@ -34,6 +34,7 @@ public final class Reporter {
     private final Answers answers;
     private final ReportedOrders reportedOrders;
     private final ToIntFunction<String> shardOf;
+    private final boolean dropCopy;
     /** The stream began from a cursor, and so passes over open orders that have not changed. */
     private final boolean resumed;
     /** Cancels whose orders have not ended yet. */
@@ -52,7 +53,9 @@ public final class Reporter {
             Answers answers,
             ReportedOrders reportedOrders,
             Cursor from,
-            ToIntFunction<String> shardOf) {
+            ToIntFunction<String> shardOf,
+            boolean dropCopy) {
+        this.dropCopy = dropCopy;
         this.sink = sink;
         this.answers = answers;
         this.reportedOrders = reportedOrders;
@@ -247,7 +250,11 @@ public final class Reporter {
             if (possResend) {
                 out.character(Tag.POSS_RESEND, 'Y');
             }
-            report.writeTo(out);
+            if (dropCopy) {
+                report.writeCopyTo(out);
+            } else {
+                report.writeTo(out);
+            }
             if (!cursor.isEmpty() && cursor.length() <= CURSOR_LENGTH_MAX) {
                 out.text(Tag.SECONDARY_EXEC_ID, cursor);
             }

@@ -76,9 +76,13 @@ public final class CommittedLedger {
                 .iterator();
     }
 
-    /** In version order. */
-    Iterator<Order> changedAfter(String trader, long version) {
-        return ledger.get().orders().indexesOf(trader).changedAfter(version).iterator();
+    /** In version order, and at least the first {@code wanted} of them. An empty owner stands for everyone. */
+    Iterator<Order> changedAfter(String owner, long version, int wanted) {
+        OrderTable orders = ledger.get().orders();
+        return (owner.isEmpty()
+                        ? orders.changedAfter(version, wanted)
+                        : orders.indexesOf(owner).changedAfter(version))
+                .iterator();
     }
 
     /** In version order. An empty owner stands for everyone. */

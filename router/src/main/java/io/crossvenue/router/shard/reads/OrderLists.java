@@ -122,7 +122,11 @@ final class OrderLists {
         Consumer<List<Order>> catchUp = stored -> followers.caughtUp(
                 caller,
                 call.trader(),
-                merge(committed.changedAfter(call.trader(), after), applied(stored), BY_VERSION, CATCH_UP_PAGE),
+                merge(
+                        committed.changedAfter(call.trader(), after, CATCH_UP_PAGE),
+                        applied(stored),
+                        BY_VERSION,
+                        CATCH_UP_PAGE),
                 committed.version());
         if (storedAfter >= committed.evictedThrough()) {
             catchUp.accept(List.of());

@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.plan.BookCopy;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.TakingLimits;
@@ -148,7 +147,7 @@ public final class ReplicaReads {
             handler.accept(caller, query);
         } else if (query instanceof Call.ShowBook show) {
             BookCopy copy = books.apply(show.contract());
-            caller.tellLazily(() -> new Notice.BookIs(caller.id(), merge(copy, show.outcome())));
+            caller.tellLazily(() -> new Notice.BookIs(caller.id(), merge(copy, show)));
         } else if (query instanceof Call.Get get) {
             lists.get(caller, get);
         } else if (query instanceof Call.Newest newest) {
@@ -160,9 +159,9 @@ public final class ReplicaReads {
         }
     }
 
-    private MergedBook merge(BookCopy copy, Outcome outcome) {
+    private MergedBook merge(BookCopy copy, Call.ShowBook show) {
         TakingLimits limits = Objects.requireNonNullElseGet(spareLimits.poll(), TakingLimits::new);
-        MergedBook merged = copy.merged(outcome, limits);
+        MergedBook merged = copy.merged(show.outcome(), show.depth(), limits);
         spareLimits.push(limits);
         return merged;
     }

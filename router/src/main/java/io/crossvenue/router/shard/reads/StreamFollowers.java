@@ -31,6 +31,11 @@ final class StreamFollowers {
     }
 
     void publish(Collection<Order> changed, long version) {
+        Followed ofDesk = byTrader.get("");
+        if (ofDesk != null && !ofDesk.callers.isEmpty() && !changed.isEmpty()) {
+            ofDesk.changed.addAll(changed);
+            touched.add(ofDesk);
+        }
         for (Order order : changed) {
             Followed followed = byTrader.get(order.key().trader());
             if (followed != null && !followed.callers.isEmpty()) {

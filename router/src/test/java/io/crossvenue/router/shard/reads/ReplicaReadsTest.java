@@ -30,7 +30,7 @@ class ReplicaReadsTest {
                 });
         ToldNotices front = new ToldNotices();
 
-        reads.take(front.caller(new Call.ShowBook("C0", Outcome.YES)));
+        reads.take(front.caller(new Call.ShowBook("C0", Outcome.YES, 10)));
 
         assertThat(front.told)
                 .containsExactly(new Notice.Refused(

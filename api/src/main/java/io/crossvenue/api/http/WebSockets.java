@@ -2,7 +2,6 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.CutOff;
-import io.crossvenue.core.Refusal;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -10,36 +9,27 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** One API thread's WebSocket streams: it opens them, keeps them alive, and ends those whose key has been revoked. */
-final class OrderStreams implements CutOff.Listener {
+final class WebSockets implements CutOff.Listener {
     static final int UPGRADED = 101;
 
     private static final long TICK_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final ApiThread apiThread;
-    private final Set<OrderWebSocket> open = new LinkedHashSet<>();
+    private final Set<StreamSocket> open = new LinkedHashSet<>();
 
-    OrderStreams(ApiThread apiThread) {
+    WebSockets(ApiThread apiThread) {
         this.apiThread = apiThread;
-        apiThread.front().onDeskChange(() -> List.copyOf(open).forEach(OrderWebSocket::checkKey));
+        apiThread.front().onDeskChange(() -> List.copyOf(open).forEach(StreamSocket::checkKey));
         CutOff.watch(apiThread, this);
         apiThread.loop().schedule(TICK_NS, this::tick);
     }
 
-    /** Completes when the stream has ended. */
+    /**
+     * Completes when the stream has ended. The stream is made before the upgrade, so that a bad query gets a 400, and so that a
+     * client which submits as soon as it is connected cannot be ahead of its own stream.
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
-    CompletableFuture<HttpAnswer> open(HttpCall call) {
-        Query query = call.query("cursor", "live", "heartbeat", "small");
-        Refusal.require(
-                call.request().canUpgradeToWebSocket(),
-                "/v1/stream is a WebSocket, and this request is no upgrade to one");
-        // Vert.x would refuse these by itself, with no code.
-        Refusal.require(
-                "13".equals(call.request().getHeader("Sec-WebSocket-Version"))
-                        && call.request().headers().contains("Sec-WebSocket-Key"),
-                "an upgrade needs Sec-WebSocket-Version: 13 and a Sec-WebSocket-Key");
-        // Following starts before the upgrade, so that a bad cursor gets a 400, and so that a client which submits as
-        // soon as it is connected cannot be ahead of its own stream.
-        OrderWebSocket stream = new OrderWebSocket(apiThread, call, query);
+    CompletableFuture<HttpAnswer> open(HttpCall call, StreamSocket stream) {
         open.add(stream);
         // Vert.x tells of neither an upgrade nor a failure if the connection closes at the wrong moment.
         HttpApi.channel(call.request().connection()).closeFuture().addListener(closed -> stream.closed());
@@ -59,13 +49,13 @@ final class OrderStreams implements CutOff.Listener {
     @Override
     public void from(List<Integer> shards) {
         open.stream()
-                .filter(OrderWebSocket::shouldLeaveALostShard)
+                .filter(stream -> stream.shouldLeave(shards))
                 .toList()
                 .forEach(stream -> stream.sendElsewhere(CutOff.why(shards)));
     }
 
     private void tick() {
-        List.copyOf(open).forEach(OrderWebSocket::secondPassed);
+        List.copyOf(open).forEach(StreamSocket::secondPassed);
         apiThread.loop().schedule(TICK_NS, this::tick);
     }
 }
