@@ -52,6 +52,10 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>jvm/**</include>
+        <include>python/pyproject.toml</include>
+        <include>python/examples/*.py</include>
+        <include>python/src/crossvenue/*.py</include>
+        <include>python/src/crossvenue/py.typed</include>
         <include>sample-adapter/src/**</include>
         <include>sample-adapter/trial/**</include>
         <include>scenarios/**</include>

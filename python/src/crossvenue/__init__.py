@@ -1,0 +1,20 @@
+"""An asyncio client for Crossvenue, which repeats calls safely and moves between routers by itself."""
+
+from .client import Client
+from .errors import CrossvenueError, OutcomeUnknown, Refused
+from .models import Book, Level, Order, Trade
+from .standing import StandingOrder
+from .streams import OrderStream
+
+__all__ = [
+    "Book",
+    "Client",
+    "CrossvenueError",
+    "Level",
+    "Order",
+    "OrderStream",
+    "OutcomeUnknown",
+    "Refused",
+    "StandingOrder",
+    "Trade",
+]

@@ -1,0 +1,213 @@
+"""The calls that a trading program makes."""
+
+import asyncio
+import itertools
+import logging
+import os
+import secrets
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from datetime import datetime, timedelta
+from typing import Self, TypedDict, Unpack
+from urllib.parse import quote
+
+from .errors import OutcomeUnknown, Refused
+from .lease import keep_renewing
+from .models import Book, Json, Order, Outcome, Price, Side, Size, TimeInForce
+from .repeats import Repeater
+from .routers import Request, Routers
+from .streams import OrderStream, first_cursor, latest_books
+from .versions import NewestOrders
+
+
+class Options(TypedDict, total=False):
+    """An order's optional terms. Each is the API's field of the same name."""
+
+    outcome: Outcome
+    account: str
+    lease: str
+    post_only: bool
+    reduce_only: bool
+    pay_for_speed: Price
+    venues: list[str]
+    work_for_ms: int
+    expire_at: datetime
+
+
+def _camel_case(name: str) -> str:
+    first, *others = name.split("_")
+    return first + "".join(map(str.capitalize, others))
+
+
+def _path(collection: str, name: str) -> str:
+    if not name.strip("."):
+        raise ValueError(f"{name!r} cannot be a name in {collection}")  # The path would be that of another call.
+    return f"/v1/{collection}/{quote(name, safe='')}"
+
+
+class Client:
+    """Use it in `async with`. A call is repeated for `patience` seconds, and raises `Refused` or `OutcomeUnknown`."""
+
+    def __init__(self, urls: Sequence[str], key: str, *, ca: str | None = None, patience: float = 20) -> None:
+        if isinstance(urls, str) or not urls:
+            raise ValueError("urls must be a list of the routers' addresses")
+        self._settings = list(dict.fromkeys(urls)), key, ca
+        self._patience = patience
+        self._newest = NewestOrders()
+        self._prefix = secrets.token_hex(8)
+        self._order_numbers = itertools.count(1)
+        self._amend_numbers = itertools.count(1)
+
+    @classmethod
+    def from_environment(cls) -> Self:
+        """Reads CROSSVENUE_URL, CROSSVENUE_KEY and CROSSVENUE_CA, as the command line does."""
+        return cls(os.environ["CROSSVENUE_URL"].split(","), os.environ["CROSSVENUE_KEY"], ca=os.getenv("CROSSVENUE_CA"))
+
+    async def __aenter__(self) -> Self:
+        self._routers = Routers(*self._settings)
+        self._repeater = Repeater(self._routers)
+        try:
+            await self._routers.find(self._patience)
+            await self.get("/v1/me")
+            # An order that ended before the stream had a place could go unheard.
+            stream = self.order_stream(await first_cursor(self._routers, self._patience))
+        except BaseException:
+            await self._routers.close()
+            raise
+        self._tasks = [asyncio.create_task(self._routers.watch()), asyncio.create_task(self._follow(stream))]
+        return self
+
+    async def __aexit__(self, *exception: object) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.wait(self._tasks)
+        await self._routers.close()
+
+    def now(self) -> datetime:
+        """The routers' time. Count `expire_at` from it."""
+        return self._routers.now()
+
+    def new_id(self) -> str:
+        return f"{self._prefix}-{next(self._order_numbers)}"
+
+    async def submit(
+        self,
+        contract: str,
+        side: Side,
+        size: Size,
+        limit: Price,
+        time_in_force: TimeInForce = "ioc",
+        *,
+        client_order_id: str | None = None,
+        enter_within: float = 5,
+        **options: Unpack[Options],
+    ) -> Order:
+        """Returns once the order is saved. It enters at most once, and not after `enter_within` seconds."""
+        name = self.new_id() if client_order_id is None else client_order_id
+        decided = self._routers.decide()
+        body = {
+            "clientOrderId": name,
+            "contract": contract,
+            "side": side,
+            "size": size,
+            "limit": str(limit),
+            "timeInForce": time_in_force,
+            "enterBy": decided + timedelta(seconds=enter_within),
+            **{_camel_case(option): value for option, value in options.items()},
+        }
+        request = Request("POST", "/v1/orders", body=body, decided=decided)
+        try:
+            return self._read(await self._repeater.send(request, enter_within + self._patience, perishable=True))
+        except OutcomeUnknown as error:
+            error.client_order_id = name
+            raise
+
+    async def amend(self, order_id: str, *, size: Size | None = None, limit: Price | None = None) -> Order:
+        """`size` is the new total, which includes what has filled."""
+        body = {
+            "amendId": f"{self._prefix}-a{next(self._amend_numbers)}",
+            "size": size,
+            "limit": None if limit is None else str(limit),
+        }
+        return self._read(await self.change("PATCH", _path("orders", order_id), body))
+
+    async def cancel(self, order_id: str) -> Order:
+        """The order can still fill until it is final."""
+        return self._read(await self.change("DELETE", _path("orders", order_id)))
+
+    async def cancel_by_id(self, contract: str, client_order_id: str) -> Order | None:
+        """None means that no order has this id, and that none can enter under it for ten minutes."""
+        answer = await self.change("DELETE", "/v1/orders", contract=contract, clientOrderId=client_order_id)
+        return self._read(answer) if "orderId" in answer else None
+
+    async def cancel_all(
+        self, *, contract: str | None = None, side: Side | None = None, account: str | None = None
+    ) -> None:
+        given = {"contract": contract, "side": side, "account": account}
+        await self.change(
+            "DELETE", "/v1/orders", None, **{name: value for name, value in given.items() if value is not None}
+        )
+
+    async def order(self, order_id: str) -> Order:
+        return self._read(await self.get(_path("orders", order_id)))
+
+    def latest(self, order: Order) -> Order:
+        """The newest state of this order that the client has heard of. It asks no router."""
+        return self._newest.merge(order)
+
+    async def finished(self, order: Order) -> Order:
+        """Waits until the order is final."""
+        return await self._newest.finished(order)
+
+    async def orders(self, **filters: str) -> AsyncIterator[Order]:
+        """Every page of `GET /v1/orders`, with the API's own filters, such as `open="true"`."""
+        cursor = ""
+        while cursor is not None:
+            page = await self.get("/v1/orders", cursor=cursor, **filters)
+            for raw in page["orders"]:
+                yield self._read(raw)
+            cursor = page["nextCursor"]
+
+    def order_stream(self, cursor: str = "", *, desk: bool = False) -> OrderStream:
+        """With no cursor, it begins with the open orders. With `desk`, it is the drop copy of every trader's."""
+        return OrderStream(self._routers, self._newest, "/v1/admin/stream" if desk else "/v1/stream", cursor)
+
+    async def book(self, contract: str, outcome: Outcome = "yes") -> Book:
+        return Book.read(await self.get(_path("books", contract), outcome=outcome))
+
+    def books(self, contracts: list[str], *, depth: int = 10, outcome: Outcome = "yes") -> AsyncGenerator[Book, None]:
+        """The latest book of each contract as it changes, and an empty, `stale` one if none has come for 3 s."""
+        return latest_books(self._routers, contracts, {"depth": str(depth), "outcome": outcome})
+
+    @asynccontextmanager
+    async def lease(self, name: str, ttl: float = 5) -> AsyncIterator[str]:
+        """Orders that name it are cancelled `ttl` seconds after this block ends, or the program dies or hangs."""
+        renewal = Request("PUT", _path("leases", name), body={"ttlMs": round(ttl * 1000)}, urgent=True)
+        await self._repeater.send(renewal, self._patience)
+        task = asyncio.create_task(keep_renewing(self._routers, renewal, ttl))
+        try:
+            yield name
+        finally:
+            task.cancel()
+
+    async def get(self, path: str, /, **query: str) -> Json:
+        """Any read of the API that answers in JSON."""
+        return await self._repeater.send(Request("GET", path, query), self._patience)
+
+    async def change(self, method: str, path: str, body: Json | None = None, /, **query: str) -> Json:
+        """Any change that is safe to repeat. Every attempt says when it was decided, so none undoes a later change."""
+        request = Request(method, path, query, body, self._routers.decide(), urgent=method == "DELETE")
+        return await self._repeater.send(request, self._patience)
+
+    def _read(self, raw: Json) -> Order:
+        return self._newest.merge(Order.read(raw))
+
+    async def _follow(self, stream: OrderStream) -> None:
+        while True:
+            try:
+                async for _ in stream:
+                    pass
+            except Refused as error:
+                logging.getLogger("crossvenue").warning("cannot follow your orders: %s", error)
+                self._newest.fail_waiters(error)
+                await asyncio.sleep(1)

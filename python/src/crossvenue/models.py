@@ -1,0 +1,140 @@
+"""Orders and books. Prices, money and sizes are exact decimals, and `raw` has every field that the router sent."""
+
+from dataclasses import dataclass, field
+from datetime import datetime
+from decimal import Decimal
+from typing import Any, Literal, Self
+
+Json = dict[str, Any]
+Side = Literal["buy", "sell"]
+Outcome = Literal["yes", "no"]
+TimeInForce = Literal["ioc", "gtc", "gtd"]
+Size = int | Decimal
+Price = str | Decimal
+
+
+def _decimal_if_any(text: str | None) -> Decimal | None:
+    return None if text is None else Decimal(text)
+
+
+@dataclass(frozen=True)
+class Trade:
+    """A fill or a correction. `kind` is "fill", "bust", "late-fill" or "price"."""
+
+    kind: str
+    exec_id: str
+    venue: str
+    price: Decimal
+    size: Decimal
+    fee: Decimal
+
+    @classmethod
+    def read(cls, raw: Json) -> Self:
+        return cls(
+            raw.get("kind", "fill"),
+            raw["execId"],
+            raw["venue"],
+            Decimal(raw["price"]),
+            Decimal(raw["size"]),
+            Decimal(raw["fee"]),
+        )
+
+
+@dataclass(frozen=True)
+class Order:
+    """One state of an order. Count positions by `traded`, which is net of busts, and not by `filled`."""
+
+    id: str
+    client_order_id: str
+    contract: str
+    side: Side
+    outcome: Outcome
+    size: Decimal
+    limit: Decimal
+    status: str
+    reason: str | None
+    filled: Decimal
+    traded: Decimal
+    fees: Decimal
+    average_net_price: Decimal | None
+    fills: tuple[Trade, ...]
+    corrections: tuple[Trade, ...]
+    version: int
+    raw: Json = field(repr=False, compare=False)
+
+    @property
+    def final(self) -> bool:
+        return self.status in ("filled", "cancelled", "expired")
+
+    @classmethod
+    def read(cls, raw: Json) -> Self:
+        return cls(
+            id=raw["orderId"],
+            client_order_id=raw["clientOrderId"],
+            contract=raw["contract"],
+            side=raw["side"],
+            outcome=raw["outcome"],
+            size=Decimal(raw["size"]),
+            limit=Decimal(raw["limit"]),
+            status=raw["status"],
+            reason=raw.get("reason"),
+            filled=Decimal(raw["filled"]),
+            traded=Decimal(raw["traded"]["size"]),
+            fees=Decimal(raw["traded"]["fees"]),
+            average_net_price=_decimal_if_any(raw["traded"]["averageNetPrice"]),
+            fills=tuple(map(Trade.read, raw["fills"])),
+            corrections=tuple(map(Trade.read, raw["corrections"])),
+            version=raw["version"],
+            raw=raw,
+        )
+
+
+@dataclass(frozen=True)
+class Level:
+    """Size at one price on one venue. `own` is the desk's part of it."""
+
+    venue: str
+    price: Decimal
+    net_price: Decimal
+    size: Decimal
+    own: Decimal
+    limit_to_take: Decimal | None
+
+    @classmethod
+    def read(cls, raw: Json) -> Self:
+        return cls(
+            raw["venue"],
+            Decimal(raw["price"]),
+            Decimal(raw["netPrice"]),
+            Decimal(raw["size"]),
+            Decimal(raw["own"]),
+            _decimal_if_any(raw["limitToTake"]),
+        )
+
+
+@dataclass(frozen=True)
+class Book:
+    """The venues' levels, best net price first. A `stale` book has none, and says that the last one is out of date."""
+
+    contract: str
+    bids: tuple[Level, ...] = ()
+    asks: tuple[Level, ...] = ()
+    time: datetime | None = None
+    stale: bool = False
+    raw: Json = field(default_factory=dict, repr=False, compare=False)
+
+    @property
+    def outside_bid(self) -> Level | None:
+        """The best bid that is not all the desk's own. A quote that is pegged to it does not chase itself."""
+        return next((level for level in self.bids if level.size > level.own), None)
+
+    @property
+    def outside_ask(self) -> Level | None:
+        return next((level for level in self.asks if level.size > level.own), None)
+
+    @classmethod
+    def read(cls, raw: Json) -> Self:
+        time = datetime.fromisoformat(raw["t"]) if "t" in raw else None
+        return cls(
+            raw["contract"], tuple(map(Level.read, raw["bids"])), tuple(map(Level.read, raw["asks"])), time, raw=raw
+        )

@@ -1,0 +1,170 @@
+"""The connections to the routers, the choice of one, and the cluster's time."""
+
+import asyncio
+import json
+import ssl
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from decimal import Decimal
+
+import aiohttp
+
+from .errors import Refused
+from .models import Json
+
+PROBE_SECONDS = 2.0
+ANSWER_SECONDS = 6.0
+
+
+@dataclass(frozen=True)
+class Request:
+    """An `urgent` one has connections of its own, so that it waits behind no order."""
+
+    method: str
+    path: str
+    query: Mapping[str, str] = field(default_factory=dict)
+    body: Json | None = None
+    decided: datetime | None = None
+    urgent: bool = False
+
+
+@dataclass(frozen=True)
+class Answer:
+    """`status` is 0 if there was none. `sent` is false only if the request cannot have left this machine."""
+
+    status: int
+    body: Json
+    sent: bool = True
+
+    @property
+    def ok(self) -> bool:
+        return 200 <= self.status < 300
+
+    @property
+    def code(self) -> str:
+        return str(self.body.get("code", "unavailable"))
+
+    @property
+    def detail(self) -> str:
+        return str(self.body.get("detail", ""))
+
+    @property
+    def leaves_doubt(self) -> bool:
+        """A 503 with no code is from a proxy, which may have passed the request on."""
+        return self.sent and not (400 <= self.status < 500 or (self.status == 503 and "code" in self.body))
+
+
+def parse(text: str | bytes) -> Json:
+    value = json.loads(text or "{}", parse_float=Decimal)
+    if not isinstance(value, dict):
+        raise ValueError("the answer is no JSON object")
+    return value
+
+
+def time_text(when: datetime) -> str:
+    if when.tzinfo is None:
+        raise ValueError("a time must have a time zone")
+    return when.astimezone(UTC).strftime("%Y-%m-%dT%H:%M:%S.%fZ")
+
+
+def _encode(value: object) -> object:
+    if isinstance(value, datetime):
+        return time_text(value)
+    if isinstance(value, Decimal):
+        return (
+            int(value) if value == int(value) else float(value)
+        )  # A size has too few digits for a float to change it.
+    raise TypeError(f"cannot send a {type(value).__name__}")
+
+
+class Routers:
+    def __init__(self, urls: Sequence[str], key: str, ca: str | None) -> None:
+        tls = ssl.create_default_context(cafile=ca)
+
+        def session() -> aiohttp.ClientSession:
+            connector = aiohttp.TCPConnector(ssl=tls, limit=0)
+            return aiohttp.ClientSession(connector=connector, headers={"Authorization": f"Bearer {key}"})
+
+        self.urls = [url.strip().rstrip("/") for url in urls]
+        self.current = self.urls[0]
+        self._usual = session()
+        self._urgent = session()
+        self._origin = datetime.min.replace(tzinfo=UTC)
+        self._decided = self._origin
+
+    async def close(self) -> None:
+        await self._usual.close()
+        await self._urgent.close()
+
+    def leave(self, url: str) -> None:
+        """Goes on to the next router, unless another call has already left this one."""
+        if url == self.current:
+            self.current = self.after(url)
+
+    def after(self, url: str) -> str:
+        return self.urls[(self.urls.index(url) + 1) % len(self.urls)]
+
+    def now(self) -> datetime:
+        return self._origin + timedelta(seconds=time.monotonic())
+
+    def decide(self) -> datetime:
+        """A time that no other decision of this client has, since the routers recognise a repeat by it."""
+        now = self.now()
+        set_back = self._decided - now > timedelta(seconds=1)
+        self._decided = now if set_back else max(now, self._decided + timedelta(microseconds=1))
+        return self._decided
+
+    async def find(self, patience: float) -> None:
+        """Returns once a router with a leader in reach has told the time."""
+        deadline = time.monotonic() + patience
+        while not await self._probe():
+            if time.monotonic() > deadline:
+                raise Refused(0, "no-leader", f"no router has a leader in reach; {self._last_probe}")
+            await asyncio.sleep(0.1)
+
+    async def watch(self) -> None:
+        while True:
+            await asyncio.sleep(1)
+            await self._probe()
+
+    async def _probe(self) -> bool:
+        url, asked = self.current, time.monotonic()
+        answer = await self.attempt(url, Request("GET", "/v1/status"), PROBE_SECONDS)
+        self._last_probe = f"{url} gave {answer.detail or answer.status}"
+        if not answer.body.get("serving"):
+            self.leave(url)
+        if not answer.body.get("leaderInReach"):
+            return False
+        # A slow answer has wide bounds, so it leaves a good reading alone.
+        told = datetime.fromisoformat(answer.body["time"])
+        earliest, latest = told - timedelta(seconds=time.monotonic()), told - timedelta(seconds=asked)
+        self._origin = min(latest, max(earliest, self._origin))
+        return True
+
+    async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
+        headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}
+        data = None if request.body is None else json.dumps(request.body, default=_encode)
+        session = self._urgent if request.urgent else self._usual
+        timeout = aiohttp.ClientTimeout(total=seconds)
+        try:
+            async with session.request(
+                request.method,
+                url + request.path,
+                params=request.query,
+                data=data,
+                headers=headers,
+                timeout=timeout,
+                allow_redirects=False,
+            ) as response:
+                return Answer(response.status, parse(await response.read()))
+        except (aiohttp.ClientError, TimeoutError, ValueError) as error:
+            # aiohttp repeats a PUT or a DELETE by itself, so there a failed connection may have been the second.
+            unsent = isinstance(error, aiohttp.ClientConnectorError) and request.method in ("POST", "PATCH")
+            return Answer(0, {"detail": f"no answer ({str(error) or 'timed out'})"}, sent=not unsent)
+
+    async def open_socket(self, url: str, path: str, query: Mapping[str, str]) -> aiohttp.ClientWebSocketResponse:
+        async with asyncio.timeout(ANSWER_SECONDS):
+            closing = aiohttp.ClientWSTimeout(ws_close=0.2)
+            return await self._usual.ws_connect(url + path, params=query, max_msg_size=0, timeout=closing)

@@ -1,0 +1,110 @@
+"""Streams of orders and of books, which go on at another router when theirs fails."""
+
+import asyncio
+import time
+from collections.abc import AsyncGenerator, Callable, Mapping, Sequence
+from contextlib import aclosing, suppress
+
+import aiohttp
+
+from .errors import Refused
+from .models import Book, Json, Order
+from .routers import Routers, parse
+from .versions import NewestOrders
+
+SILENCE_SECONDS = 4.0
+STALE_SECONDS = 3.0
+
+# A refused upgrade's body cannot be read, so its code follows from its status.
+REFUSALS = {400: "invalid", 401: "bad-key", 403: "forbidden", 404: "not-found", 429: "too-many"}
+
+
+async def messages(routers: Routers, path: str, query: Callable[[], Mapping[str, str]]) -> AsyncGenerator[Json, None]:
+    url = routers.current
+    while True:
+        try:
+            async with await routers.open_socket(url, path, query()) as socket:
+                idle_beats = 0
+                while idle_beats < SILENCE_SECONDS:
+                    frame = await socket.receive(SILENCE_SECONDS)
+                    if frame.type != aiohttp.WSMsgType.TEXT:
+                        break
+                    message = parse(frame.data)
+                    if "serving" in message:
+                        idle_beats = 0 if message["serving"] else idle_beats + 1
+                    yield message
+        except aiohttp.WSServerHandshakeError as error:
+            if error.status in REFUSALS:
+                raise Refused(error.status, REFUSALS[error.status], f"{path} refused {dict(query())}") from None
+        except (aiohttp.ClientError, OSError):
+            pass
+        url = routers.after(url)
+        await asyncio.sleep(0.2)
+
+
+async def first_cursor(routers: Routers, patience: float) -> str:
+    stream = messages(routers, "/v1/stream", lambda: {"heartbeat": "true"})
+    try:
+        async with asyncio.timeout(patience), aclosing(stream):
+            return str((await anext(stream))["cursor"])
+    except TimeoutError:
+        raise Refused(0, "unavailable", "no router opened a WebSocket") from None
+
+
+class OrderStream:
+    """Your orders as they change. An order may skip states, and never comes twice in one state or goes back."""
+
+    def __init__(self, routers: Routers, newest: NewestOrders, path: str, cursor: str) -> None:
+        self.cursor = cursor
+        """It covers the orders before the one in hand. Store it, to resume from there after a restart."""
+        self._routers = routers
+        self._newest = newest
+        self._path = path
+        self._told = NewestOrders()
+
+    async def __aiter__(self) -> AsyncGenerator[Order, None]:
+        def query() -> dict[str, str]:
+            return {"heartbeat": "true", "cursor": self.cursor}
+
+        async with aclosing(messages(self._routers, self._path, query)) as stream:
+            async for message in stream:
+                if "orderId" in message:
+                    order = self._newest.merge(Order.read(message))
+                    if self._told.is_news(order):
+                        yield order
+                        self._told.merge(order)
+                self.cursor = message["cursor"]
+
+
+async def latest_books(
+    routers: Routers, contracts: Sequence[str], view: Mapping[str, str]
+) -> AsyncGenerator[Book, None]:
+    """A task reads ahead, so that a slow caller gets the latest book, and not those that waited in the socket."""
+    waiting: dict[str, Json] = {}
+    heard = dict.fromkeys(contracts, time.monotonic())
+    news = asyncio.Event()
+
+    async def read() -> None:
+        async for book in messages(routers, "/v1/book-stream", lambda: {"contracts": ",".join(contracts), **view}):
+            waiting[book["contract"]] = book
+            heard[book["contract"]] = time.monotonic()
+            news.set()
+
+    reader = asyncio.create_task(read())
+    try:
+        while not reader.done():
+            stale = next((name for name, at in heard.items() if time.monotonic() - at > STALE_SECONDS), None)
+            if stale is not None:
+                del heard[stale]
+                waiting.pop(stale, None)
+                yield Book(stale, stale=True)
+            elif waiting:
+                yield Book.read(waiting.pop(next(iter(waiting))))
+            else:
+                news.clear()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0.25):
+                        await news.wait()
+        reader.result()
+    finally:
+        reader.cancel()

@@ -1,0 +1,51 @@
+"""What the client makes of each run of answers, from three scripted routers."""
+
+import asyncio
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from crossvenue import CrossvenueError
+from crossvenue.repeats import Repeater
+from crossvenue.routers import Request, Routers
+
+
+@pytest.mark.parametrize(
+    ("perishable", "script", "outcome"),
+    [
+        (True, "429 too-fast", "Refused"),
+        (True, "503 no-leader, 503 no-leader, 503 no-leader", "Refused"),
+        (True, "504 outcome-unknown, 429 too-fast, 422 kill-switch, 200 ok", "saved"),
+        (True, "503 proxy, 503 no-leader, 503 no-leader, 200 ok", "saved"),
+        (True, "500 internal, 410 never-entered", "Refused"),
+        (True, "504 lost", "OutcomeUnknown"),
+        (False, "503 no-leader, 503 no-leader, 503 no-leader, 429 too-fast, 202 ok", "saved"),
+        (False, "409 order-ended", "Refused"),
+        (False, "504 outcome-unknown, 422 kill-switch", "OutcomeUnknown"),
+    ],
+)
+def test_every_attempt_is_the_same_request(perishable: bool, script: str, outcome: str) -> None:
+    answers = [answer.split() for answer in script.split(", ")]
+    heard = set()
+
+    async def answer(request: web.BaseRequest) -> web.Response:
+        heard.add((await request.text(), request.headers["Crossvenue-Decided"]))
+        status, code = answers.pop(0)
+        return web.json_response({} if code == "proxy" else {"code": code, "lost": code == "lost"}, status=int(status))
+
+    async def call() -> str:
+        async with RawTestServer(answer) as server:
+            routers = Routers([str(server.make_url(f"/{number}")) for number in range(3)], "key", None)
+            request = Request("POST", "/v1/orders", body={"clientOrderId": "a"}, decided=routers.decide())
+            try:
+                await Repeater(routers).send(request, 60, perishable=perishable)
+                return "saved"
+            except CrossvenueError as error:
+                return type(error).__name__
+            finally:
+                await routers.close()
+
+    assert asyncio.run(call()) == outcome
+    assert not answers
+    assert len(heard) == 1
