@@ -13,6 +13,7 @@ const FIELDS = {
   expireAt: "the expiry",
   enterBy: "the time for entering it",
   workForMs: "Work for",
+  payForSpeed: "Pay for speed",
   postOnly: "Post only",
   timeInForce: "the time in force",
   execId: "execution id",

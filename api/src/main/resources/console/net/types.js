@@ -1,7 +1,7 @@
 // The parts of /v1/openapi.json that the console reads. Dollars and times are strings.
 
 /**
- * @typedef {{workForMs?: number, postOnly?: boolean, venues?: string[], account?: string}} Options
+ * @typedef {{workForMs?: number, payForSpeed?: string, postOnly?: boolean, venues?: string[], account?: string}} Options
  * @typedef {BasicTerms & Options} Terms
  *
  * @typedef {object} BasicTerms
@@ -55,7 +55,7 @@
  * @typedef {{bids: Level[], asks: Level[], listings?: Listing[]}} Book
  * @typedef {{name: string, title: string, state?: string, closesAt?: string, results?: {venue: string, payout: string}[]}} Contract
  * @typedef {{venue: string, price: string, size: number, why: string}} PassedOver
- * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, comparedSize: number, passedOver: PassedOver[]}} Comparison
+ * @typedef {{bestSingleVenue: {venue: string, size: number} | null, saving: string, comparedSize: number, passedOver: PassedOver[], waits?: PassedOver[], paidForSpeed?: string}} Comparison
  *
  * @typedef {object} Split
  * @property {number} filled

@@ -14,6 +14,11 @@ export const LIMIT_RULE = "Limit is in dollars, with up to four decimals: 0.53. 
 export const LIFE_RULE = "Expires after is a time with its unit: 90 s, 2.5 min, 8 h or 3 d.";
 export const WORK_RULE = "Work for is a time with its unit, up to 10 min: 250 ms or 2 s. For one round, type 0.";
 
+const SPEED_RULE = "Pay for speed is in dollars a contract, from 0 to 1, with up to four decimals: 0.01.";
+
+/** What is wrong with a price for speed; else "". @param {string} text */
+export const speedMistake = (text) => (/^(0?(\.\d{1,4})?|1(\.0{1,4})?)$/.test(text.trim()) ? "" : SPEED_RULE);
+
 /** Whole milliseconds; else NaN. Only 0 needs no unit. @param {string} text */
 export function parseDuration(text) {
   if (text.trim() === "0") return 0;

@@ -3,7 +3,7 @@ import { routers } from "../net/routers.js";
 import { byId, element, fill, formById, say, tag } from "../ui/dom.js";
 import { capitalised, exactDuration } from "../ui/format.js";
 import { venueLabel, venueNames } from "../ui/venues.js";
-import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, timeMistake } from "./figures.js";
+import { LIMIT_RULE, parseDuration, parseLimit, parseSize, SIZE_RULE, speedMistake, timeMistake } from "./figures.js";
 import { optionsText, termsText } from "./words.js";
 
 /** @type {import("../net/types.js").Contract} */
@@ -128,6 +128,7 @@ export class Ticket extends EventTarget {
   lack() {
     if (!parseSize(this.value("size"))) return { field: "size", rule: SIZE_RULE };
     if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
+    if (this.#speedMistake()) return { field: "payForSpeed", rule: this.#speedMistake() };
     const rule = this.#timeMistake();
     return rule ? { field: this.value("timeInForce") === "gtd" ? "life" : "workFor", rule } : null;
   }
@@ -135,7 +136,11 @@ export class Ticket extends EventTarget {
   /** What is wrong with what has been typed, leaving alone a limit that is only unfinished. */
   mistake() {
     if (this.value("size") && !parseSize(this.value("size"))) return SIZE_RULE;
-    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? this.#timeMistake() : LIMIT_RULE;
+    return /^0?\.?0{0,3}$/.test(this.value("limit")) || this.limit() ? this.#timeMistake() || this.#speedMistake() : LIMIT_RULE;
+  }
+
+  #speedMistake() {
+    return speedMistake(this.value("payForSpeed"));
   }
 
   #timeMistake() {
@@ -147,9 +152,11 @@ export class Ticket extends EventTarget {
     const immediate = this.value("timeInForce") === "ioc";
     const venues = new FormData(this.form).getAll("venues").map(String);
     const account = this.value("account").trim();
+    const payForSpeed = this.value("payForSpeed").trim().replace(/^\./, "0.");
     const workForMs = parseDuration(this.value("workFor"));
     return {
       ...(immediate && workForMs >= 0 && { workForMs }),
+      ...(payForSpeed && { payForSpeed }),
       ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
       ...(venues.length > 0 && { venues }),
       ...(account && { account }),

@@ -64,6 +64,10 @@ const PASSED_OVER = {
   "switched-off": "switched off",
   halted: "halted",
   "no-contact": "out of reach",
+  "too-slow": "too slow",
+  "venue-busy": "the venue is busy",
+  "stepping-aside": "a colleague steps aside",
+  "in-doubt": "it may have gone",
   "own-order-ahead": "behind the desk's own order",
   "own-order": "the desk's own order",
   claimed: "other orders are taking it",
@@ -115,9 +119,10 @@ export function termsText({ side, size, outcome, contract, limit, timeInForce })
 export const isAnyPrice = (limit) => Number(limit) === 0 || Number(limit) === 1;
 
 /** "" if it has none. @param {import("../net/types.js").Options} options */
-export function optionsText({ workForMs, postOnly, venues, account }) {
+export function optionsText({ workForMs, payForSpeed, postOnly, venues, account }) {
   return [
     workForMs !== undefined && (workForMs ? `works for ${exactDuration(workForMs)}` : "one round"),
+    payForSpeed && `pays up to ${payForSpeed} for speed`,
     postOnly && "post only",
     venues && `only ${venues.join(", ")}`,
     account && `account ${account}`,
@@ -158,11 +163,13 @@ export const shortfallSentence = ({ reason = "no-liquidity" }) =>
   reason === "no-liquidity" ? "No venue has free size within this limit." : (REASONS[reason] ?? reason);
 
 /** Size within the limit that an order does not use, and why; else "". @param {import("../net/types.js").Comparison} comparison */
-export function passedOverSentence({ passedOver }) {
-  const levels = passedOver.map(
-    ({ venue, size, price, why }) => `${count(size)} from ${price} on ${venue} (${PASSED_OVER[why] ?? why})`,
-  );
-  return levels.length ? `Passed over: ${levels.join("; ")}.` : "";
+export function passedOverSentence({ passedOver, waits = [], paidForSpeed = "0" }) {
+  /** @param {string} opening @param {typeof passedOver} levels */
+  const sentence = (opening, levels) =>
+    levels.length > 0 &&
+    `${opening}: ${levels.map(({ venue, size, price, why }) => `${count(size)} from ${price} on ${venue} (${PASSED_OVER[why] ?? why})`).join("; ")}.`;
+  const paid = micros(paidForSpeed) > 0 && `Paid for speed: ${money(paidForSpeed)}.`;
+  return [paid, sentence("Passed over", passedOver), sentence("Waits for", waits)].filter(Boolean).join(" ");
 }
 
 /**

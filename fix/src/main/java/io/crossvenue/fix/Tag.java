@@ -146,5 +146,8 @@ public final class Tag {
     /** Our own, in a Logon. */
     public static final int LEASE_TTL_MS = 20101;
 
-    private Tag() {}
+    /** User-defined, from traders: how much more a contract an order may pay to save time. */
+ public static final int PAY_FOR_SPEED = 20110;
+
+private Tag() {}
 }

@@ -121,4 +121,27 @@ class BestPriceTest {
                         .asText())
                 .isEqualTo("time-up");
     }
+
+@Test
+    void aTradersDefaultPaysToAvoidASlowVenueUnderANewLeaderToo() throws Exception {
+        CLUSTER.setBook("cedar", "C12", "", "0.50 1000");
+        CLUSTER.setBook("alder", "C12", "", "0.55 1000");
+        assertThat(terminal.ok("admin trader T1 --pay-for-speed 0.1")).contains("0.10");
+        int leader = CLUSTER.leader();
+        CLUSTER.kill(leader);
+        CLUSTER.restart(leader);
+        CLUSTER.control("cedar", "PUT", "/settings", Map.of("latencyMs", Map.of("median", 300, "p99", 300)));
+        try {
+            terminal.await("quote buy C12 100 0.70", "cedar 0.50 100");
+            terminal.await("quote buy C12 100 0.70 --venues alder", "alder 0.55 100");
+            assertThat(terminal.ok("buy C12 100 0.70 --as T1 --pay-for-speed 0")).contains("at 0.50 net");
+
+            String id = terminal.json("buy C12 100 0.70 --as T1").path("orderId").asText();
+
+            assertThat(terminal.ok("explain " + id + " --as T1")).contains("Paid for speed: 6.7325", "too-slow");
+        } finally {
+            terminal.ok("admin trader T1 --pay-for-speed 0");
+            CLUSTER.control("cedar", "PUT", "/settings", Map.of("latencyMs", Map.of("median", 11, "p99", 25)));
+        }
+    }
 }

@@ -43,7 +43,7 @@ final class TraderCalls {
     }
 
     CompletableFuture<HttpAnswer> put(HttpCall call) {
-        JsonFields body = call.body("role");
+        JsonFields body = call.body("role", "payForSpeed");
         Trader old = editor.desk().trader(call.path("trader"));
         Trader trader = old == null
                 ? new Trader(call.path("trader"), Role.TRADER, List.of(), Limits.UNSET)
@@ -51,7 +51,8 @@ final class TraderCalls {
         if (body.has("role")) {
             trader = trader.with(body.choice("role", Role.class));
         }
-        return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
+        if (body.has("payForSpeed")) { trader = trader.withPayForSpeed(body.limit("payForSpeed")); }
+return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
                 .thenApply(desk -> answer(call, desk));
     }
 

@@ -54,7 +54,7 @@ public final class MarketJson {
                                     .size("size", leg.size())
                                     .money("fee", leg.feeMicros())
                                     .money("netPrice", average(net(terms.side(), leg), leg.size())));
-            comparison(out, quote.arrival(), quote.saving());
+            comparison(out, quote.arrival(), quote.saving(), quote.paidForSpeedMicros());
         };
     }
 
@@ -76,7 +76,7 @@ public final class MarketJson {
                 .size("size", level.size());
     }
 
-    static void comparison(JsonOut out, Arrival arrival, Saving saving) {
+    static void comparison(JsonOut out, Arrival arrival, Saving saving, long paidForSpeedMicros) {
         if (arrival.bestVenue().isEmpty()) {
             out.nothing("bestSingleVenue");
         } else {
@@ -90,14 +90,9 @@ public final class MarketJson {
         out.money("saving", saving.micros())
                 .size("comparedSize", saving.size())
                 .money("steppingAsideSaving", arrival.steppingAsideMicros())
-                .list(
-                        "passedOver",
-                        arrival.passedOver(),
-                        (one, level) -> one.text("venue", level.venue())
-                                .price("price", level.price())
-                                .size("size", level.size())
-                                .word("why", level.why()));
-    }
+                .money("paidForSpeed", paidForSpeedMicros).list("passedOver", arrival.passedOver(), MarketJson::notTaken).list("waits", arrival.waits(), MarketJson::notTaken); }
+
+private static void notTaken(JsonOut out, PassedOver level) { out.text("venue", level.venue()).price("price", level.price()).size("size", level.size()).word("why", level.why()); }
 
     private static long net(Side side, Quote.Leg leg) {
         return leg.grossMicros() + side.cost(leg.feeMicros());

@@ -41,8 +41,7 @@ public final class OrderJson {
             "timeInForce",
             "expireAt",
             "enterBy",
-            "workForMs",
-            "venues",
+            "workForMs", "payForSpeed", "venues",
             "postOnly",
             "account",
             "lease");
@@ -80,7 +79,8 @@ public final class OrderJson {
         if (body.has("workForMs")) {
             options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));
         }
-        if (body.has("enterBy")) {
+        if (body.has("payForSpeed")) { options = options.withPayForSpeed(body.limit("payForSpeed")); }
+if (body.has("enterBy")) {
             options = options.withEnterByMicros(body.time("enterBy"));
         }
         if (body.has("account")) {
@@ -158,7 +158,8 @@ public final class OrderJson {
         if (options.workForMillis() != OrderOptions.UNSET) {
             out.number("workForMs", options.workForMillis());
         }
-        if (!options.venues().isEmpty()) {
+        Integer payForSpeed = options.payForSpeed(); if (payForSpeed != null) { out.price("payForSpeed", payForSpeed); }
+if (!options.venues().isEmpty()) {
             out.texts("venues", options.venues());
         }
         if (options.postOnly()) {

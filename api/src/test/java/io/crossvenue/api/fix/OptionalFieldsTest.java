@@ -41,7 +41,7 @@ class OptionalFieldsTest {
     @Test
     void theOptionalTermsBecomeTheOrders() {
         alice.send("D", "11=a|18=6|100=birch,alder|62=20300101-00:00:30|" + BUY_100);
-        alice.send("D", "11=b|20100=0|" + BUY_100.replace("59=1", "59=3"));
+        alice.send("D", "11=b|20100=0|20110=0.015|" + BUY_100.replace("59=1", "59=3"));
 
         assertThat(cluster.named("a").terms().options().withFix(null))
                 .isEqualTo(OrderOptions.NONE
@@ -49,7 +49,7 @@ class OptionalFieldsTest {
                         .withVenues(List.of("alder", "birch"))
                         .withEnterByMicros(World.EPOCH_MICROS + 30_000_000));
         assertThat(cluster.named("b").terms().options().withFix(null))
-                .isEqualTo(OrderOptions.NONE.withWorkForMillis(0));
+                .isEqualTo(OrderOptions.NONE.withWorkForMillis(0).withPayForSpeed(150));
         assertThat(alice.heard(11, 18)).containsExactly("11=a 18=6", "11=b");
     }
 

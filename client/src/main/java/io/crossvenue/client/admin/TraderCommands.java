@@ -18,7 +18,7 @@ import picocli.CommandLine.Parameters;
 /** Traders and their keys. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
-    private static final String COLUMNS = "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS);
+    private static final String COLUMNS = "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS) + " payForSpeed";
 
     private TraderCommands() {}
 
@@ -34,7 +34,7 @@ final class TraderCommands {
         }
     }
 
-    @Command(name = "trader", description = "Add a trader, or change their role.")
+    @Command(name = "trader", description = "Add a trader, or change their role or what they pay for speed.")
     static final class PutTrader extends OperatorCommand {
         @Parameters(paramLabel = "TRADER", description = "Their name.")
         String trader;
@@ -46,9 +46,12 @@ final class TraderCommands {
         @Nullable
         String role;
 
-        @Override
+@Option(names = "--pay-for-speed", paramLabel = "PRICE", description = "For their orders that give none: 0 to 1. Default: as it is, or 0 for someone new.")
+@Nullable String payForSpeed;
+
+@Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            show(api.call("PUT", admin("traders", trader), body().put("role", role)), TraderCommands::print);
+            show(api.call("PUT", admin("traders", trader), body().put("role", role).put("payForSpeed", payForSpeed)), TraderCommands::print);
         }
     }
 

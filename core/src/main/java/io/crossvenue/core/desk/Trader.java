@@ -43,4 +43,6 @@ public record Trader(String name, Role role, List<String> keyHashes, Limits limi
     public Trader withKeyHashes(List<String> other) {
         return new Trader(name, role, other, limits, payForSpeed);
     }
+
+public Trader withPayForSpeed(int price) { return new Trader(name, role, keyHashes, limits, price); }
 }

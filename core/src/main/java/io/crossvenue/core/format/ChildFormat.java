@@ -18,7 +18,7 @@ public final class ChildFormat {
     private static final int EXPIRES = 2;
     private static final int LATE = 4;
     private static final int REDUCING = 8;
-    private static final int FINALITY = 16;
+    private static final int FINALITY = 16; private static final int PAID = 32;
 
     private ChildFormat() {}
 
@@ -31,7 +31,7 @@ public final class ChildFormat {
                         | (expires ? EXPIRES : 0)
                         | (intent.expiresLate() ? LATE : 0)
                         | (intent.askedSize() != 0 ? REDUCING : 0)
-                        | (intent.finality() != null ? FINALITY : 0));
+                        | (intent.finality() != null ? FINALITY : 0) | (intent.paidForSpeedMicros() != 0 ? PAID : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
@@ -41,7 +41,7 @@ public final class ChildFormat {
         }
         if (intent.finality() != null) {
             out.code(StoredCodes.FINALITY.of(intent.finality()));
-        }
+        } if (intent.paidForSpeedMicros() != 0) { out.number(intent.paidForSpeedMicros()); }
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
@@ -49,7 +49,7 @@ public final class ChildFormat {
         int price = in.intNumber();
         long size = in.size();
         int flags = in.code();
-        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY), "an intent has an unknown flag");
+        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -61,7 +61,7 @@ public final class ChildFormat {
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
                 (flags & LATE) != 0,
                 (flags & REDUCING) == 0 ? 0 : in.size(),
-                (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in));
+                (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in), (flags & PAID) == 0 ? 0 : in.number());
     }
 
     static void listing(ByteWriter out, Listing listing) {

@@ -73,7 +73,7 @@ public final class RequestFormat {
     public static void arrival(ByteWriter out, Arrival arrival) {
         out.block(PackedList.bytesOf(arrival.seen(), RequestFormat::level));
         out.text(arrival.bestVenue()).size(arrival.bestSize()).signed(arrival.bestSurplusMicros());
-        out.block(PackedList.bytesOf(arrival.passedOver(), RequestFormat::passedOver));
+        out.block(PackedList.bytesOf(arrival.notTaken(), RequestFormat::passedOver));
         out.signed(arrival.steppingAsideMicros());
     }
 
@@ -96,7 +96,7 @@ public final class RequestFormat {
                         arrival.bestVenue(),
                         arrival.bestSize(),
                         arrival.bestSurplusMicros(),
-                        PackedList.of(arrival.passedOver(), RequestFormat::passedOver, RequestFormat::passedOver),
+                        PackedList.of(arrival.notTaken(), RequestFormat::passedOver, RequestFormat::passedOver),
                         arrival.steppingAsideMicros());
     }
 

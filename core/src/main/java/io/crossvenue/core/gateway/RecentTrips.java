@@ -3,7 +3,7 @@ package io.crossvenue.core.gateway;
 import io.crossvenue.core.Time;
 import java.util.stream.IntStream;
 
-/** A venue's last few round trips, for people to read. An old one says nothing of the venue now, so it lapses. */
+/** A venue's last few round trips. An old one says nothing of the venue now, so it lapses. */
 final class RecentTrips {
     private static final int KEPT = 15;
     private static final long LAPSE_NS = 10_000 * Time.MILLIS;

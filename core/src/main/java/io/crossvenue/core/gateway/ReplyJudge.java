@@ -60,11 +60,17 @@ final class ReplyJudge {
         poller.sideInquiries.heard(report);
     }
 
-    /** A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. */
-    private static boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
-        return !(report instanceof VenueReport.Found found)
-                || found.queryId() != 0
-                || (watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED));
+    /**
+     * A venue that has stopped reading goes on reporting resting children's fills, which shows nothing. Nor does an answer
+     * that was held up until after a newer one.
+     */
+    private boolean isReply(VenueReport report, @Nullable ChildWatch watch) {
+        if (report instanceof VenueReport.Found found) {
+            return found.queryId() != 0
+                    ? !poller.health.overtaken(found.queryId())
+                    : watch != null && (!watch.acknowledged || found.state() == ChildState.CANCELLED);
+        }
+        return !(report instanceof VenueReport.NotFound answer && poller.health.overtaken(answer.queryId()));
     }
 
     private void found(@Nullable ChildWatch watch, VenueReport.Found report) {

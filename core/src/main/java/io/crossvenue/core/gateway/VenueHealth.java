@@ -113,7 +113,10 @@ final class VenueHealth {
         }
     }
 
-    /** This connection's. */
+    /** Whether a later query than this one has been answered. */
+ boolean overtaken(long queryId) { return queryId < answeredId; }
+
+/** This connection's. */
     AnswerWindow answers() {
         return answers;
     }

@@ -45,7 +45,10 @@ public final class VenueTiming {
         return Math.min(roundTrips.at(0.9), 3 * roundTrips.at(0.5) + JITTER_NS);
     }
 
-    /** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
+    /** The next round trip, going by the last few. One quick reply shows that a slow spell is over. It is 0 if none is recent. */
+ public long likelyRoundTripNs(long nowNs) { return Math.min(lastTripNs, recent.medianNs(nowNs)); }
+
+/** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
     long cautiousRoundTripNs() {
         long quickestNs = Math.min(bestTripNs, bestPageNs);
         return Math.max(usualRoundTripNs(), quickestNs == Long.MAX_VALUE ? 0 : quickestNs);

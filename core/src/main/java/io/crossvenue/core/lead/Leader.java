@@ -17,7 +17,7 @@ import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.liquidity.MarketMemory;
 import io.crossvenue.core.lead.resting.RestingOrders;
-import io.crossvenue.core.lead.routing.Colleagues;
+import io.crossvenue.core.lead.routing.TakingPlan;
 import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -228,11 +228,11 @@ public final class Leader {
         time.hold();
         try {
             admission.submit(key, terms);
-            Colleagues.Choice choice = routing.survey.choose(key.contract(), terms);
-            Arrival arrival = routing.survey.arrival(choice);
+            TakingPlan plan = routing.survey.plan(key.trader(), key.contract(), terms);
+            Arrival arrival = routing.survey.arrival(plan);
             proposals.propose(new Command.Submit(key, terms, checked, arrival, decidedAtMicros));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
-            routing.arrive(number, choice);
+            routing.arrive(number, plan);
             decisions.made(number);
             return proposals.order(number);
         } finally {
@@ -325,9 +325,9 @@ public final class Leader {
         admission.check(key, terms);
     }
 
-    public Quote quote(String contract, Terms terms) {
+    public Quote quote(String trader, String contract, Terms terms) {
         admission.booksOf(contract, terms);
-        return routing.survey.quote(contract, terms);
+        return routing.survey.quote(trader, contract, terms);
     }
 
     /** The desk's part in the contract's books. A standby knows it too. */

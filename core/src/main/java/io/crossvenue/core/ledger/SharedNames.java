@@ -37,6 +37,6 @@ final class SharedNames {
                         intent.expireMicros(),
                         intent.expiresLate(),
                         intent.askedSize(),
-                        intent.finality());
+                        intent.finality(), intent.paidForSpeedMicros());
     }
 }

@@ -13,7 +13,7 @@ import java.util.Set;
  * @param bestVenue the one venue that would have filled most, and of those the cheapest; empty if none had size within the limit
  * @param bestSize what that venue alone would have filled
  * @param bestSurplusMicros what that would have saved against the limit, net of fees
- * @param passedOver at most one for each venue and cause
+ * @param notTaken what the order passed over or began to wait for, with at most one for each venue and cause
  * @param steppingAsideMicros what it saves that the desk's resting orders get out of the way
  */
 public record Arrival(
@@ -21,7 +21,7 @@ public record Arrival(
         String bestVenue,
         @Hundredths long bestSize,
         long bestSurplusMicros,
-        List<PassedOver> passedOver,
+        List<PassedOver> notTaken,
         long steppingAsideMicros) {
     public static final Arrival UNSEEN = new Arrival(List.of(), "", 0, 0, List.of(), 0);
 
@@ -29,10 +29,14 @@ public record Arrival(
     public static final int BEST_VENUE_LEVELS_MAX = 32;
 
     public Arrival {
-        passedOver = Objects.requireNonNullElse(passedOver, List.of()); // Format version 1 has none.
+        notTaken = Objects.requireNonNullElse(notTaken, List.of()); // Format version 1 has none.
     }
 
-    /** Each usable venue's best free level, cheapest first. */
+    public List<PassedOver> passedOver() { return notTaken.stream().filter(size -> !size.why().awaited()).toList(); }
+
+public List<PassedOver> waits() { return notTaken.stream().filter(size -> size.why().awaited()).toList(); }
+
+/** Each usable venue's best free level, cheapest first. */
     public List<Level> bestOfEachVenue() {
         Set<String> venues = new HashSet<>();
         return seen.stream().takeWhile(level -> venues.add(level.venue())).toList();

@@ -89,4 +89,7 @@ public record Child(
     public long atRisk() {
         return reserved() - filled;
     }
+
+/** What its fills cost in order to save time, if it was sent to a dearer venue for that. */
+ public long paidForSpeedMicros() { return Math.round((double) intent.paidForSpeedMicros() * filled / intent.size()); }
 }

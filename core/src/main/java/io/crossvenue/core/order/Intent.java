@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param expiresLate a release up to 0.3.0 rounded that time up, so the child still needs a cancel when its order expires
  * @param askedSize the smaller size that its venue may have been asked for, and has not confirmed; else 0
  * @param finality its venue's when it left; null if a release up to 0.3.0 sent it
+ * @param paidForSpeedMicros how much more its whole size costs than what its order would have had to wait for
  */
 public record Intent(
         Listing listing,
@@ -27,13 +28,13 @@ public record Intent(
         long expireMicros,
         boolean expiresLate,
         @Hundredths long askedSize,
-        @Nullable LeftUnder finality) {
+        @Nullable LeftUnder finality, long paidForSpeedMicros) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
 
     public Intent(Listing listing, int price, long size, boolean resting, long lastEntryMicros) {
-        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0, null);
+        this(listing, price, size, resting, lastEntryMicros, 0, "", 0, false, 0, null, 0);
     }
 
     /** With that size, and with this one asked for if it is smaller. */
@@ -48,8 +49,7 @@ public record Intent(
                 fence,
                 expireMicros,
                 expiresLate,
-                asked < confirmed ? asked : 0,
-                finality);
+                asked < confirmed ? asked : 0, finality, paidForSpeedMicros);
     }
 
     /** The least that its size can be at its venue. */

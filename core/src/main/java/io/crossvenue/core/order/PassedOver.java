@@ -5,7 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Size that a venue showed within an order's limit, and that the order could not plan on.
+ * Size that a venue showed within an order's limit, and that the order did not take at once.
  *
  * @param price of the best such level, in the order's outcome
  * @param size of all such levels
@@ -41,7 +41,19 @@ public record PassedOver(
         /** A small fill's rounded fee could break the limit, or the venue would refuse the child's price or size. */
         TERMS,
         /** The size is the desk's own, and traders are never crossed in house. */
-        OWN_ORDER;
+        OWN_ORDER,
+        /** The order paid more, so as not to wait for it. */
+        TOO_SLOW,
+        /** The order waits until the venue can take a child. */
+        VENUE_BUSY,
+        /** The order waits until the desk's resting children have left. */
+        STEPPING_ASIDE,
+        /** The order waits to see whether the size is there. */
+        IN_DOUBT;
+
+        boolean awaited() {
+            return this == VENUE_BUSY || this == STEPPING_ASIDE || this == IN_DOUBT;
+        }
 
         private Stop stop() {
             return switch (this) {
@@ -50,7 +62,7 @@ public record PassedOver(
                 case HALTED -> Stop.VENUES_HALTED;
                 case SWITCHED_OFF, NO_CONTACT -> Stop.VENUE_UNAVAILABLE;
                 case TERMS -> Stop.LISTING_TERMS;
-                case POST_ONLY, CLAIMED -> Stop.NO_LIQUIDITY;
+                case POST_ONLY, CLAIMED, TOO_SLOW, VENUE_BUSY, STEPPING_ASIDE, IN_DOUBT -> Stop.NO_LIQUIDITY;
             };
         }
     }

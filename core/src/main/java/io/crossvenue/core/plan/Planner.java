@@ -1,5 +1,8 @@
 package io.crossvenue.core.plan;
 
+import java.util.stream.Stream;
+import java.util.TreeMap;
+import java.util.Map;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
@@ -138,6 +141,23 @@ public final class Planner {
             }
         }
         return left;
+    }
+
+    /** Both, as one leg for each book. */
+    public static List<Offer> together(List<Offer> legs, List<Offer> more, Side side) {
+        List<Offer> all = new ArrayList<>(legs);
+        for (Offer added : more) {
+            Offer known = Offer.on(added.book(), all);
+            if (known == null) {
+                all.add(added);
+                continue;
+            }
+            Map<Long, Level> byCost = new TreeMap<>();
+            Stream.concat(known.levels().stream(), added.levels().stream())
+                    .forEach(level -> byCost.merge(side.cost(level.price()), level, (one, other) -> withSize(one, one.size() + other.size())));
+            all.set(all.indexOf(known), new Offer(known.book(), known.rules(), List.copyOf(byCost.values())));
+        }
+        return all;
     }
 
     private static long partOf(Offer offer, Level level, long left) {

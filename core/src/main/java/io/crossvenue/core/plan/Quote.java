@@ -9,7 +9,7 @@ import java.util.List;
  *
  * @param legs one for each venue, cheapest first
  */
-public record Quote(List<Leg> legs, Arrival arrival, Saving saving) {
+public record Quote(List<Leg> legs, Arrival arrival, Saving saving, long paidForSpeedMicros) {
     /**
      * One child. Its fees assume one fill at each level.
      *

@@ -91,7 +91,7 @@ class BusyVenueTest {
     @EnumSource(names = {"IOC", "GTC"})
     void onlyTheShareThatTheVenueShowsWaitsForIt(TimeInForce timeInForce) {
         Terms terms = terms(BUY, 150, 8_000, timeInForce);
-        Quote quote = shard.leader.quote("C", terms);
+        Quote quote = shard.leader.quote("T", "C", terms);
         long first = shard.submit(terms);
         long second = shard.submit(terms);
         assertThat(shard.a.orders).isEmpty();
@@ -111,7 +111,7 @@ class BusyVenueTest {
         Terms patient = terms(BUY, 100, 8_000, IOC);
         Terms terms = patient.with(patient.options().withWorkForMillis(0));
 
-        Quote quote = shard.leader.quote("C", terms);
+        Quote quote = shard.leader.quote("T", "C", terms);
         long order = shard.submit(terms);
 
         assertThat(venuesOf(order)).containsExactly("B");
@@ -149,7 +149,7 @@ class BusyVenueTest {
         // 97% of 20 messages a second, for 4.5 s.
         assertThat(orders.subList(0, 88)).allMatch(order -> venuesOf(order).isEmpty());
         assertThat(shard.b.orders).hasSize(112);
-        assertThat(shard.leader.quote("C", terms).legs())
+        assertThat(shard.leader.quote("T", "C", terms).legs())
                 .extracting(Quote.Leg::venue)
                 .containsExactly("B");
         assertThat(venuesOf(shard.submit(terms(BUY, 10, 8_000, GTC)))).isEmpty();

@@ -149,7 +149,7 @@ class CrossedListingsTest {
     }
 
     private List<String> quotedVenues() {
-        return shard.leader.quote("C", BUY).legs().stream()
+        return shard.leader.quote("T", "C", BUY).legs().stream()
                 .map(Quote.Leg::venue)
                 .toList();
     }

@@ -40,7 +40,7 @@ class FarVenueTest {
         shard.b.asks(5_100, 1_000_000);
 
         for (Terms terms : List.of(workingFor(millis), expiringIn(millis))) {
-            assertThat(shard.leader.quote("C", terms).legs())
+            assertThat(shard.leader.quote("T", "C", terms).legs())
                     .extracting(Quote.Leg::venue)
                     .containsExactly(venue);
             assertThat(venuesOf(shard.submit(terms))).containsExactly(venue);

@@ -68,7 +68,7 @@ class OwnOrdersTest {
         VenueOrder resting = shard.a.child();
         int childrenMax = shard.order(colleague).childrenMax();
 
-        Quote quote = shard.leader.quote("C", terms(BUY, 5_000, 7_500, IOC));
+        Quote quote = shard.leader.quote("T", "C", terms(BUY, 5_000, 7_500, IOC));
         long buy = shard.submit(terms(BUY, 5_000, 7_500, IOC));
         assertThat(shard.a.cancels).containsExactly(resting);
         assertThat(shard.a.orders).containsExactly(resting);
@@ -216,7 +216,7 @@ class OwnOrdersTest {
         IntStream.range(0, levels).forEach(level -> shard.a.asks(1_001 + level, 3));
         shard.a.feedCatchesUp();
         return Work.bytes(() -> assertThat(shard.leader
-                        .quote("C", terms(BUY, 3L * levels, 9_900, IOC))
+                        .quote("T", "C", terms(BUY, 3L * levels, 9_900, IOC))
                         .legs())
                 .extracting(Quote.Leg::size)
                 .containsExactly(Sizes.of(3L * levels)));

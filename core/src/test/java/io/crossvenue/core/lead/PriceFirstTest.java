@@ -68,7 +68,7 @@ class PriceFirstTest {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);
 
-        Quote quote = shard.leader.quote("C", terms(BUY, 100, 6_000, IOC));
+        Quote quote = shard.leader.quote("T", "C", terms(BUY, 100, 6_000, IOC));
         shard.submit(terms(BUY, 100, 6_000, IOC));
 
         assertThat(quote.legs()).extracting(Quote.Leg::venue).containsExactly("A");

@@ -35,7 +35,7 @@ class ReasonsTest {
     private final Terms buy = terms(BUY, 10, 5_500, IOC);
 
     private void assertQuoteAndOrderSay(Terms terms, Stop why) {
-        assertThat(PassedOver.shortfall(shard.leader.quote("C", terms).arrival().passedOver()))
+        assertThat(PassedOver.shortfall(shard.leader.quote("T", "C", terms).arrival().passedOver()))
                 .isEqualTo(why);
         assertThat(shard.order(shard.submit(terms)).stop()).isEqualTo(why);
     }
@@ -85,7 +85,7 @@ class ReasonsTest {
         shard.a.asks(5_100, 1_000);
         shard.submit(buy);
 
-        assertThat(shard.leader.quote("C", buy).arrival().passedOver())
+        assertThat(shard.leader.quote("T", "C", buy).arrival().passedOver())
                 .containsExactly(new PassedOver("A", 5_000, 10_00, PassedOver.Why.CLAIMED));
     }
 
@@ -96,7 +96,7 @@ class ReasonsTest {
         shard.b.asks(5_100, 5_000);
         shard.b.asks(5_600, 70);
 
-        assertThat(shard.leader.quote("C", on("A", buy)).arrival().passedOver())
+        assertThat(shard.leader.quote("T", "C", on("A", buy)).arrival().passedOver())
                 .containsExactly(new PassedOver("B", 5_000, 5_010_00, PassedOver.Why.NOT_CHOSEN));
     }
 
@@ -107,12 +107,12 @@ class ReasonsTest {
         shard.a.asks(5_200, 1_000);
         shard.submit(buy);
 
-        assertThat(shard.leader.quote("C", buy).arrival().passedOver())
+        assertThat(shard.leader.quote("T", "C", buy).arrival().passedOver())
                 .containsExactly(new PassedOver("A", 5_000, 10_00, PassedOver.Why.CLAIMED));
     }
 
     private void assertQuoteAndOrderSayAfterTen(Terms terms, Stop why) {
-        assertThat(PassedOver.shortfall(shard.leader.quote("C", terms).arrival().passedOver()))
+        assertThat(PassedOver.shortfall(shard.leader.quote("T", "C", terms).arrival().passedOver()))
                 .isEqualTo(why);
         long order = shard.submit(terms);
         shard.waitMillis(5);

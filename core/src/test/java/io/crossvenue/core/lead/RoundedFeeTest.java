@@ -62,7 +62,7 @@ class RoundedFeeTest {
     void aQuoteSaysWhatKeepsItFromTheRestOfTheLevel() {
         shard.a.shows(true, 8_200, 444);
 
-        Quote quote = shard.leader.quote("C", new Terms(Side.SELL, Outcome.YES, 83_00, 8_098, TimeInForce.IOC, 0));
+        Quote quote = shard.leader.quote("T", "C", new Terms(Side.SELL, Outcome.YES, 83_00, 8_098, TimeInForce.IOC, 0));
 
         assertThat(quote.arrival().passedOver())
                 .containsExactly(new PassedOver("A", 8_200, 425_00, PassedOver.Why.TERMS));

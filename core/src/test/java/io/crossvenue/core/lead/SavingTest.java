@@ -25,7 +25,7 @@ class SavingTest {
         shard.b.asks(5_200, 80);
         Saving againstB = new Saving(80_00, 60 * 20_000);
 
-        assertThat(shard.leader.quote("C", terms(BUY, 140, limit, IOC)).saving())
+        assertThat(shard.leader.quote("T", "C", terms(BUY, 140, limit, IOC)).saving())
                 .isEqualTo(againstB);
         long order = shard.submit(terms(BUY, 140, limit, IOC));
         shard.a.reports(FILLED, 60, new Execution("a", 5_000, 60_00, 0));

@@ -53,6 +53,23 @@ class SickVenueTest {
     }
 
     @Test
+    void anAnswerThatWasHeldUpFromBeforeDoesNotEndItsSilence() {
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(20);
+        String child = shard.a.child().childId();
+        long heldUp = shard.a.queries.get(shard.a.queries.size() - 2);
+        shard.a.answers(ChildState.FILLED, 100, fill("asked", 100));
+        leaveUnanswered(30);
+        shard.waitMillis(200);
+        long order = shard.buy(TimeInForce.IOC);
+
+        shard.a.doesNotFind(child, heldUp, 0);
+        shard.waitMillis(5);
+
+        assertThat(venuesOf(order)).isEmpty();
+    }
+
+    @Test
     void aVenueThatHasStoppedAnsweringIsWaitedFor() {
         leaveUnanswered(30);
         shard.waitMillis(200);

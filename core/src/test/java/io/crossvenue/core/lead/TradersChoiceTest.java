@@ -171,7 +171,7 @@ class TradersChoiceTest {
         shard.a.asks(5_500, 100);
         shard.b.asks(5_000, 100);
         Terms postOnly = on("A", terms(BUY, 100, 5_200, GTC).with(OrderOptions.NONE.withPostOnly(true)));
-        assertThat(shard.leader.quote("C", postOnly).legs()).isEmpty();
+        assertThat(shard.leader.quote("T", "C", postOnly).legs()).isEmpty();
         shard.submit(postOnly);
         shard.a.reports(WORKING, 0);
 

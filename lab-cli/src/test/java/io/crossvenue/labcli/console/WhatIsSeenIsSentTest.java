@@ -362,6 +362,19 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     }
 
     @Test
+    void aPriceForSpeedIsCheckedAndSent() {
+        openContract(0, key, "C16");
+        browser.click("#ticket-options summary");
+        browser.type("#ticket-speed input", "2");
+        browser.sees("#preview", "Pay for speed is in dollars");
+        browser.type("#ticket-speed input", ".02");
+        browser.press(ESCAPE, "b5", TAB, "0.01", ENTER);
+
+        browser.sees("#ticket-result", "pays up to 0.02 for speed", "Accepted");
+        assertThat(saved("payForSpeed")).containsExactly("0.02");
+    }
+
+    @Test
     void aHeldOrderAndSizeThatIsPassedOverAreExplained() {
         openContract(0, key, "C10");
         browser.click("#ticket-options summary");

@@ -1,5 +1,7 @@
 package io.crossvenue.lab.traffic;
 
+import io.crossvenue.core.money.Dollars;
+import java.math.BigDecimal;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -61,6 +63,9 @@ public final class Traffic {
         long enterBy = enterWithinMs == null ? 0 : wholeMillis(due + (long) (enterWithinMs * 1000));
         Integer workForMs = flow.workForMs();
         int workFor = ioc && workForMs != null ? workForMs : OrderOptions.UNSET;
+OrderOptions options = OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor);
+BigDecimal payForSpeed = flow.payForSpeed();
+if (ioc && payForSpeed != null) { options = options.withPayForSpeed(Dollars.limit("payForSpeed", payForSpeed)); }
 
         return new PlannedOrder(
                 due,
@@ -74,7 +79,7 @@ public final class Traffic {
                         limit,
                         ioc ? TimeInForce.IOC : TimeInForce.GTD,
                         expireAt,
-                        OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor)),
+                        options),
                 ioc ? 0 : cancelAt,
                 readAt,
                 random.nextDouble() < flow.repeatShare(),

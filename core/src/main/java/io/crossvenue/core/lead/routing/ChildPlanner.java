@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.order.Side;
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Terms;
@@ -25,6 +27,20 @@ public final class ChildPlanner {
         /** A round in which nothing waits for a doubt. */
         static Round of(List<Offer> legs) {
             return new Round(legs, 0, List.of(), List.of());
+        }
+
+        /** The round with some size bought at once, in place of size that it wanted. Null if a child would then be too small. */
+        @Nullable
+        Round swapping(List<Offer> givenUp, List<Offer> bought, Side side) {
+            if (bought.isEmpty()) {
+                return this;
+            }
+            List<Offer> stillHoped = Planner.without(hoped, givenUp);
+            List<Offer> now = Planner.together(Planner.without(legs, Planner.without(givenUp, hoped)), bought, side);
+            long waiting = Offer.size(stillHoped);
+            return now.stream().anyMatch(ChildPlanner::tooSmall)
+                    ? null
+                    : new Round(now, waiting, stillHoped, Planner.split(Planner.without(fallback, bought), side, waiting));
         }
     }
 
@@ -64,11 +80,7 @@ public final class ChildPlanner {
 
     private List<Offer> splitAbove(List<Offer> offers, List<Offer> floors, Terms terms, long size) {
         List<Offer> above = tactics.split(Planner.without(offers, floors), terms, size - Offer.size(floors));
-        Map<Book, Offer> legs = new LinkedHashMap<>();
-        Stream.concat(above.stream(), floors.stream())
-                .forEach(part -> legs.merge(
-                        part.book(), part, (one, other) -> first(one.size() + other.size(), part, offers, terms)));
-        return List.copyOf(legs.values());
+        return Planner.together(above, floors, terms.side());
     }
 
     /** So many contracts of the offer that the leg is part of. */

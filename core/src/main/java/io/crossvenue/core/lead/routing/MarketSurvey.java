@@ -23,8 +23,7 @@ import java.util.List;
 public final class MarketSurvey {
     private final Proposals proposals;
     private final Liquidity liquidity;
-    private final Colleagues colleagues;
-    private final ChildPlanner planner;
+    private final TakingPlanner planner;
     private final UnusedSize unused;
     private final Time time;
 
@@ -32,27 +31,23 @@ public final class MarketSurvey {
             Proposals proposals,
             Liquidity liquidity,
             Offers offers,
-            Colleagues colleagues,
-            ChildPlanner planner,
+            TakingPlanner planner,
             Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
-        this.colleagues = colleagues;
         this.time = time;
         this.planner = planner;
         unused = new UnusedSize(liquidity, offers);
     }
 
-    public Quote quote(String contract, Terms terms) {
-        Colleagues.Choice choice = choose(contract, terms);
-        List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
+    public Quote quote(String trader, String contract, Terms terms) { TakingPlan plan = plan(trader, contract, terms); List<Offer> legs = plan.legs();
         List<Saving.Part> parts = legs.stream()
                 .flatMap(leg -> leg.levels().stream().map(level -> new Offer(leg.book(), leg.rules(), List.of(level))))
                 .map(level -> new Saving.Part(level.size(), level.priced(terms).surplusMicros()))
                 .toList();
-        Arrival arrival = arrival(choice);
+        Arrival arrival = arrival(plan);
         return new Quote(
-                legs.stream().map(leg -> leg.priced(terms)).toList(), arrival, Saving.of(parts, arrival, terms));
+                legs.stream().map(leg -> leg.priced(terms)).toList(), arrival, Saving.of(parts, arrival, terms), plan.paidForSpeedMicros());
     }
 
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
@@ -73,12 +68,12 @@ public final class MarketSurvey {
         return ListingState.of(book, liquidity.books(book.contract()), contract, liquidity.rules(book));
     }
 
-    /** What a new order with these terms could take. */
-    public Colleagues.Choice choose(String contract, Terms terms) {
-        return colleagues.choose(Taker.arriving(contract, terms, proposals.atMicros(), time.nowNs()), false);
+    /** What a new order with these terms would take. */
+    public TakingPlan plan(String trader, String contract, Terms terms) {
+        return planner.plan(Taker.arriving(trader, contract, terms, proposals.atMicros(), time.nowNs()));
     }
 
-    public Arrival arrival(Colleagues.Choice choice) {
+    public Arrival arrival(TakingPlan plan) { Colleagues.Choice choice = plan.choice;
         Terms terms = choice.taker().terms();
         List<Level> seen = new ArrayList<>();
         for (Book book : liquidity.books(choice.taker().contract())) {
@@ -88,8 +83,7 @@ public final class MarketSurvey {
             }
         }
         seen.sort(Comparator.comparingLong(level -> terms.side().cost(level.netMicros())));
-        List<Offer> legs = planner.split(choice.offers(), terms, terms.size());
-        List<PassedOver> passedOver = unused.levels(choice, legs);
+        List<PassedOver> passedOver = unused.levels(plan);
         Offer best = choice.offers().stream()
                 .max(Comparator.<Offer>comparingLong(Offer::size)
                         .thenComparingLong(offer -> offer.priced(terms).surplusMicros()))

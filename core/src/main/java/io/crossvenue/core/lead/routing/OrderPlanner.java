@@ -32,9 +32,7 @@ final class OrderPlanner {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Offers offers;
-    private final Colleagues colleagues;
-    private final ChildPlanner splitter;
-    private final LastRound lastRound;
+    private final TakingPlanner taking;
     private final MarketSurvey survey;
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
@@ -45,8 +43,7 @@ final class OrderPlanner {
             Liquidity liquidity,
             OrderScheduler scheduler,
             Offers offers,
-            Colleagues colleagues,
-            ChildPlanner splitter,
+            TakingPlanner taking,
             MarketSurvey survey,
             RestingPlacement resting,
             ReservedPrices reserved,
@@ -55,50 +52,36 @@ final class OrderPlanner {
         this.liquidity = liquidity;
         this.scheduler = scheduler;
         this.offers = offers;
-        this.colleagues = colleagues;
-        this.splitter = splitter;
+        this.taking = taking;
         this.survey = survey;
         this.resting = resting;
         this.reserved = reserved;
         this.recalls = recalls;
-        lastRound = new LastRound(liquidity);
     }
 
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {
-        Colleagues.Choice choice = choose(order, taker);
-        ChildPlanner.Round round = round(order, taker, choice.offers());
-        List<PlanStep> steps = new ArrayList<>(4);
-        long waiting = round.doubtful();
-        boolean acts = false;
-        for (Offer leg : round.legs()) {
-            if (scheduler.usable(order, taker.work(), leg.book())) {
-                acts = true;
-                steps.addAll(colleagues.take(taker, leg, choice));
-                continue;
-            }
-            waiting += leg.size();
-            steps.add(new PlanStep.Wait(
-                    PlanStep.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
-            if (!taker.terms().immediate() && !liquidity.ready(leg.book())) {
-                steps.add(new PlanStep.Unplaced(Hold.VENUES_BUSY));
+        TakingPlan takes = takes(order, taker);
+        List<PlanStep> steps = new ArrayList<>(takes.steps);
+        long waiting = 0;
+        long going = 0;
+        for (PlanStep step : steps) {
+            if (step instanceof PlanStep.Wait wait) {
+                waiting += wait.size();
+            } else if (step instanceof PlanStep.Take take) {
+                going += take.leg().size();
+            } else if (step instanceof PlanStep.Recall recall && recall.then() != null) {
+                going += recall.then().size();
             }
         }
-        if (round.doubtful() > 0) {
-            steps.add(new PlanStep.Wait(
-                    PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT,
-                    round.doubtful(),
-                    round.hoped(),
-                    round.fallback(),
-                    doubtNs(taker, round.fallback())));
-        }
+        boolean acts = going > 0;
         boolean blocked = !taker.work().waiting.blocked.isEmpty();
         if (taker.terms().immediate()) {
             if (!acts && !blocked && waiting == 0) {
-                endOrWait(order, taker, choice, steps);
+                endOrWait(order, taker, takes.choice, steps);
             }
         } else if (acts) {
-            long left = taker.size() - Offer.size(round.legs()) - round.doubtful();
+            long left = taker.size() - going - waiting;
             steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, Math.max(0, left), TAKER_AGE_NS));
         } else if (!blocked
                 && waiting < taker.size()
@@ -109,50 +92,13 @@ final class OrderPlanner {
     }
 
     /** A new order has just been surveyed, and that work is not done twice. */
-    private Colleagues.Choice choose(Order order, Taker taker) {
-        Colleagues.Choice surveyed = taker.work().arrival;
+    private TakingPlan takes(Order order, Taker taker) { TakingPlan surveyed = taker.work().arrival;
         return surveyed != null
                         && taker.size() == taker.terms().size()
                         && liquidity.books(order).stream()
                                 .allMatch(book -> scheduler.welcome(order, taker.work(), book))
                 ? surveyed
-                : colleagues.choose(taker, false);
-    }
-
-    private ChildPlanner.Round round(Order order, Taker taker, List<Offer> sure) {
-        Terms terms = taker.terms();
-        List<Offer> risky = lastRound.risky(order, taker.time(), sure);
-        if (!risky.isEmpty()) {
-            List<Offer> safe = sure.stream()
-                    .filter(offer -> Offer.on(offer.book(), risky) == null)
-                    .toList();
-            List<Offer> legs = new ArrayList<>(splitter.split(safe, terms, taker.size()));
-            legs.addAll(splitter.split(risky, terms, taker.size() - Offer.size(legs)));
-            return ChildPlanner.Round.of(legs);
-        }
-        ChildPlanner.Round round = splitter.round(sure, atMost(taker), terms, taker.size());
-        return round.doubtful() == 0 || doubtNs(taker, round.fallback()) > 0
-                ? round
-                : ChildPlanner.Round.of(splitter.split(sure, terms, taker.size()));
-    }
-
-    /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
-    private List<Offer> atMost(Taker taker) {
-        if (doubtNs(taker, List.of()) <= 0 || !offers.mayHaveDoubts(taker)) {
-            return List.of();
-        }
-        List<Offer> atMost = new ArrayList<>(colleagues.choose(taker, true).offers());
-        atMost.addAll(offers.stale(taker));
-        return atMost;
-    }
-
-    /** How long the order may wait for a doubt to be settled, and still get what it would otherwise take now. */
-    private long doubtNs(Taker taker, List<Offer> fallback) {
-        long ns = Math.min(taker.time().waitNs(), taker.work().waiting.doubtsLeftNs(taker.nowNs()));
-        for (Offer leg : fallback) {
-            ns = Math.min(ns, offers.canWaitNs(taker, leg.book()));
-        }
-        return ns;
+                : taking.plan(taker);
     }
 
     /** For an immediate order that has nothing to take. */

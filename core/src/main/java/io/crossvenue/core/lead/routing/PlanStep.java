@@ -10,8 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One part of an order's plan. {@link OrderPlanner} makes them, and {@link Routing} carries them out in order. */
 sealed interface PlanStep {
-    /** Sends a child for the leg. */
-    record Take(Offer leg) implements PlanStep {}
+    /**
+     * Sends a child for the leg.
+     *
+     * @param paidForSpeedMicros how much more it costs than the size that the order would have had to wait for
+     */
+    record Take(Offer leg, long paidForSpeedMicros) implements PlanStep {
+        Take(Offer leg) { this(leg, 0); }
+    }
 
     /** Sends a child that rests, at a price of the order's outcome. */
     record Rest(Book book, int price, long size) implements PlanStep {}

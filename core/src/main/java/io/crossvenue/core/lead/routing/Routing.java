@@ -84,7 +84,8 @@ public final class Routing implements Decisions.Decider {
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
         Offers offers = new Offers(liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
-        survey = new MarketSurvey(proposals, liquidity, offers, colleagues, splitter, time);
+        TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
+ survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
         recalls = new ChildRecalls(
                 proposals,
                 liquidity,
@@ -98,7 +99,7 @@ public final class Routing implements Decisions.Decider {
                 time,
                 events);
         planner = new OrderPlanner(
-                proposals, liquidity, scheduler, offers, colleagues, splitter, survey, resting, reserved, recalls);
+                proposals, liquidity, scheduler, offers, taking, survey, resting, reserved, recalls);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
@@ -108,7 +109,7 @@ public final class Routing implements Decisions.Decider {
     }
 
     /** Decides for an order that has just been submitted, which always gets one round. */
-    public void arrive(long number, Colleagues.Choice surveyed) {
+    public void arrive(long number, TakingPlan surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         work.arrival = surveyed;
         decide(number);
@@ -248,7 +249,7 @@ public final class Routing implements Decisions.Decider {
             served.add(earlier);
             decide(earlier);
             if (work.arrival != null) {
-                work.arrival = survey.choose(order.key().contract(), order.terms());
+                work.arrival = survey.plan(order.key().trader(), order.key().contract(), order.terms());
             }
         }
     }
@@ -268,7 +269,7 @@ public final class Routing implements Decisions.Decider {
         List<PlanStep.Wait> waiting = new ArrayList<>(0);
         for (PlanStep step : plan) {
             if (step instanceof PlanStep.Take take) {
-                take(order, work, take.leg());
+                take(order, work, take);
             } else if (step instanceof PlanStep.Rest rest) {
                 rest(order, work, rest);
             } else if (step instanceof PlanStep.Recall recall) {
@@ -285,15 +286,15 @@ public final class Routing implements Decisions.Decider {
         return waiting;
     }
 
-    private void take(Order order, OrderWork work, Offer leg) {
-        Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false);
+    private void take(Order order, OrderWork work, PlanStep.Take take) { Offer leg = take.leg();
+        Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false, take.paidForSpeedMicros());
         if (child != null) {
             liquidity.reserveForChild(child.id(), order, leg);
         }
     }
 
     private void rest(Order order, OrderWork work, PlanStep.Rest rest) {
-        Child child = send(order, work, rest.book(), rest.price(), rest.size(), true);
+        Child child = send(order, work, rest.book(), rest.price(), rest.size(), true, 0);
         if (child != null) {
             holds.rested(order);
             reserved.rested(order, work, child);
@@ -333,7 +334,7 @@ public final class Routing implements Decisions.Decider {
         }
     }
 
-    private @Nullable Child send(Order order, OrderWork work, Book book, int price, long size, boolean rests) {
+    private @Nullable Child send(Order order, OrderWork work, Book book, int price, long size, boolean rests, long paidForSpeedMicros) {
         if (proposals.order(order.number()).atChildCap()) {
             return null;
         }
@@ -359,7 +360,7 @@ public final class Routing implements Decisions.Decider {
                             end.expireMicros(),
                             false,
                             0,
-                            gateway.terms().finality().stored())));
+                            gateway.terms().finality().stored(), paidForSpeedMicros)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

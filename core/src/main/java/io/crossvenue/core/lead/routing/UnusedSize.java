@@ -29,6 +29,25 @@ final class UnusedSize {
         this.liquidity = liquidity;
     }
 
+    /** What the plan cannot use, and then what it gives up for speed, and what it waits for. */
+    List<PassedOver> levels(TakingPlan plan) {
+        List<PassedOver> levels = levels(plan.choice, plan.legs());
+        plan.givenUp.forEach(leg -> levels.add(whole(leg, Why.TOO_SLOW)));
+        for (PlanStep.Wait wait : plan.waits()) {
+            Why why = switch (wait.reason()) {
+                case VENUE_BUSY -> Why.VENUE_BUSY;
+                case COLLEAGUES_LEAVING -> Why.STEPPING_ASIDE;
+                default -> Why.IN_DOUBT;
+            };
+            wait.wanted().forEach(leg -> levels.add(whole(leg, why)));
+        }
+        return levels;
+    }
+
+    private static PassedOver whole(Offer leg, Why why) {
+        return new PassedOver(leg.venue(), leg.levels().get(0).price(), leg.size(), why);
+    }
+
     /**
      * All such size on each venue, summed by its cause. On a venue that has something to offer, a level counts only if the order
      * would have wanted it.

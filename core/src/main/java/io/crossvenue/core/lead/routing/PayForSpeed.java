@@ -1,0 +1,126 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Level;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Gives up contracts that an order would have to wait for, in exchange for dearer ones that it can have at once. Each
+ * costs at most the order's {@code payForSpeed} more than the one that it replaces, and the order never fills less.
+ */
+final class PayForSpeed {
+    /** A venue is slow if its answer takes this much longer than twice the quickest one's. Less is worth nobody's money. */
+    private static final long SLOWER_NS = 25 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final Offers offers;
+    private final ChildPlanner splitter;
+
+    /**
+     * @param bought the dearer size
+     * @param givenUp the size that it replaces
+     * @param paidMicros the difference, for each book that has some of the dearer size
+     */
+    record Swap(List<Offer> bought, List<Offer> givenUp, Map<Book, Long> paidMicros) {
+        static final Swap NONE = new Swap(List.of(), List.of(), Map.of());
+    }
+
+    private record Part(Book book, long costMicros, long size) {}
+
+    PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, ChildPlanner splitter) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.offers = offers;
+        this.splitter = splitter;
+    }
+
+    /** @param round what the order would do if it paid nothing */
+    Swap swap(Taker taker, List<Offer> sure, ChildPlanner.Round round) {
+        Trader trader = proposals.ledger().desk().trader(taker.trader());
+        int price = taker.terms().options().payForSpeedOr(trader == null ? 0 : trader.payForSpeed());
+        if (price == 0) {
+            return Swap.NONE;
+        }
+        List<Offer> quick = quick(taker, sure);
+        if (round.doubtful() == 0 && quick.equals(sure)) {
+            return Swap.NONE;
+        }
+        Side side = taker.terms().side();
+        List<Offer> best = Planner.together(round.legs(), round.hoped(), side);
+        List<Offer> atOnce = splitter.split(quick, taker.terms(), taker.size());
+        return swap(Planner.without(best, atOnce), Planner.without(atOnce, best), side, price * Dollars.MICROS_PER_PRICE_UNIT);
+    }
+
+    /** The dearest awaited contract is replaced by the cheapest other one, for as long as that is within the price. */
+    private static Swap swap(List<Offer> awaited, List<Offer> instead, Side side, long mostMicros) {
+        List<Part> left = cheapestFirst(awaited, side);
+        Map<Book, Long> paid = new HashMap<>();
+        long size = 0;
+        for (Part dearer : cheapestFirst(instead, side)) {
+            long unused = dearer.size;
+            while (unused > 0 && !left.isEmpty() && dearer.costMicros - left.get(left.size() - 1).costMicros <= mostMicros) {
+                Part replaced = left.remove(left.size() - 1);
+                long some = Math.min(unused, replaced.size);
+                if (some < replaced.size) {
+                    left.add(new Part(replaced.book, replaced.costMicros, replaced.size - some));
+                }
+                paid.merge(dearer.book, Sizes.totalMicros(Math.max(0, dearer.costMicros - replaced.costMicros), some), Long::sum);
+                unused -= some;
+                size += some;
+            }
+        }
+        List<Offer> kept = Planner.split(awaited, side, Offer.size(awaited) - size);
+        return new Swap(Planner.split(instead, side, size), Planner.without(awaited, kept), paid);
+    }
+
+    private static List<Part> cheapestFirst(List<Offer> legs, Side side) {
+        List<Part> parts = new ArrayList<>();
+        for (Offer leg : legs) {
+            for (Level level : leg.levels()) {
+                parts.add(new Part(leg.book(), side.cost(level.netMicros()), level.size()));
+            }
+        }
+        parts.sort(Comparator.comparingLong(Part::costMicros));
+        return parts;
+    }
+
+    /** The parts of the offers that need no wait. A colleague who must step aside costs one more trip. */
+    private List<Offer> quick(Taker taker, List<Offer> sure) {
+        Map<Book, Long> tripsNs = new HashMap<>();
+        long quickestNs = Long.MAX_VALUE;
+        for (Offer offer : sure) {
+            if (liquidity.ready(offer.book())) {
+                long tripNs = liquidity.gateway(offer.book()).timing().likelyRoundTripNs(taker.nowNs());
+                tripsNs.put(offer.book(), tripNs);
+                quickestNs = Math.min(quickestNs, tripNs);
+            }
+        }
+        List<Offer> quick = new ArrayList<>();
+        for (Offer offer : sure) {
+            Long tripNs = tripsNs.get(offer.book());
+            if (tripNs != null && tripNs <= 2 * quickestNs + SLOWER_NS) {
+                boolean whole = 2 * tripNs <= 2 * quickestNs + SLOWER_NS
+                        || offers.inTheWay(taker, offer).isEmpty();
+                Offer part = whole ? offer : offers.inFront(taker, offer.book(), false);
+                if (part != null) {
+                    quick.add(part);
+                }
+            }
+        }
+        return quick;
+    }
+}
