@@ -65,7 +65,7 @@ We did not build the wider rule, that every earlier order which waits is planned
 `SharedLevelTest` has a marked test. One queue for each side of a contract, served oldest first, would close the gap.
 
 **Holds that the audit cannot see.** The rules let an earlier order hold size while it waits, and then not take it. No venue's record shows a hold, so the audit reports the later order as `price-passed-over`.
-There is no marked test, since the router keeps its rules, and the audit would need a record of the holds.
+The audit [now works out who could hold](holds-in-the-audit.md).
 
 Before `WaitingHolders`, three of 36 fresh simulated seeds of `sick-venue`, `price-run` and `price-run` with `orders.workForMs=400` failed that check.
 They had one router, 20 traders and 20,000 updates a second, and `sick-venue` had 5 s of warm-up. We ran those three again with every plan printed.

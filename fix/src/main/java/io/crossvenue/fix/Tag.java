@@ -147,7 +147,7 @@ public final class Tag {
     public static final int LEASE_TTL_MS = 20101;
 
     /** User-defined, from traders: how much more a contract an order may pay to save time. */
- public static final int PAY_FOR_SPEED = 20110;
+    public static final int PAY_FOR_SPEED = 20110;
 
-private Tag() {}
+    private Tag() {}
 }

@@ -122,7 +122,7 @@ class BestPriceTest {
                 .isEqualTo("time-up");
     }
 
-@Test
+    @Test
     void aTradersDefaultPaysToAvoidASlowVenueUnderANewLeaderToo() throws Exception {
         CLUSTER.setBook("cedar", "C12", "", "0.50 1000");
         CLUSTER.setBook("alder", "C12", "", "0.55 1000");
@@ -134,9 +134,11 @@ class BestPriceTest {
         try {
             terminal.await("quote buy C12 100 0.70", "cedar 0.50 100");
             terminal.await("quote buy C12 100 0.70 --venues alder", "alder 0.55 100");
-            assertThat(terminal.ok("buy C12 100 0.70 --as T1 --pay-for-speed 0")).contains("at 0.50 net");
+            assertThat(terminal.ok("buy C12 100 0.70 --as T1 --pay-for-speed 0"))
+                    .contains("at 0.50 net");
 
-            String id = terminal.json("buy C12 100 0.70 --as T1").path("orderId").asText();
+            String id =
+                    terminal.json("buy C12 100 0.70 --as T1").path("orderId").asText();
 
             assertThat(terminal.ok("explain " + id + " --as T1")).contains("Paid for speed: 6.7325", "too-slow");
         } finally {

@@ -17,7 +17,8 @@ class OrderCommandsTest {
         String resting = "buy C0 10 0.40 --as T1 --id a --tif gtc --post-only --venues alder,birch";
 
         assertThat(terminal.ok(resting)).contains("gtc, post only, only on alder, birch");
-        assertThat(terminal.ok("buy C0 10 0.40 --as T1 --work-for-ms 0")).contains("ioc, works for 0 ms"); assertThat(terminal.ok("buy C0 10 0.40 --as T1 --pay-for-speed 0.01")).contains("pays up to 0.01 for speed");
+        assertThat(terminal.ok("buy C0 10 0.40 --as T1 --work-for-ms 0")).contains("ioc, works for 0 ms");
+        assertThat(terminal.ok("buy C0 10 0.40 --as T1 --pay-for-speed 0.01")).contains("pays up to 0.01 for speed");
         assertThat(terminal.ok("explain --as T1 "
                         + terminal.json(resting).path("orderId").asText()))
                 .contains("gtc, post only, only on alder, birch");

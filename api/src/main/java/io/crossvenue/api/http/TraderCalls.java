@@ -51,8 +51,10 @@ final class TraderCalls {
         if (body.has("role")) {
             trader = trader.with(body.choice("role", Role.class));
         }
-        if (body.has("payForSpeed")) { trader = trader.withPayForSpeed(body.limit("payForSpeed")); }
-return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
+        if (body.has("payForSpeed")) {
+            trader = trader.withPayForSpeed(body.limit("payForSpeed"));
+        }
+        return editor.amend(call, editor.desk(), new DeskChange.PutTraders(List.of(trader)))
                 .thenApply(desk -> answer(call, desk));
     }
 

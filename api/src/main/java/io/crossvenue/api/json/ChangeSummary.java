@@ -43,7 +43,14 @@ public final class ChangeSummary {
         } else if (change instanceof DeskChange.Adjust adjust) {
             return some(adjust.what(), adjust.rows(), adjustment -> plain(adjustment, AdjustmentJson::terms));
         } else if (change instanceof DeskChange.PutTraders put) {
-            return some("traders", put.traders(), trader -> trader.name() + (trader.seesAll() ? " (" + Words.of(trader.role()) + ")" : "") + (trader.payForSpeed() == 0 ? "" : " paying " + Dollars.priceText(trader.payForSpeed()) + " for speed"));
+            return some(
+                    "traders",
+                    put.traders(),
+                    trader -> trader.name()
+                            + (trader.seesAll() ? " (" + Words.of(trader.role()) + ")" : "")
+                            + (trader.payForSpeed() == 0
+                                    ? ""
+                                    : " paying " + Dollars.priceText(trader.payForSpeed()) + " for speed"));
         } else if (change instanceof DeskChange.AddKey add) {
             return "issued key " + DeskJson.keyId(add.keyHash()) + " to " + add.trader();
         } else if (change instanceof DeskChange.RevokeKey revoke) {

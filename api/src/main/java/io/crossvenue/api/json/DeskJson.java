@@ -211,14 +211,16 @@ public final class DeskJson {
                 .word("role", trader.role())
                 .texts(
                         "keyIds",
-                        trader.keyHashes().stream().map(DeskJson::keyId).toList()).price("payForSpeed", trader.payForSpeed())
+                        trader.keyHashes().stream().map(DeskJson::keyId).toList())
+                .price("payForSpeed", trader.payForSpeed())
                 .object("limits", trader.limits(), DeskJson::limits);
     }
 
     public static JsonOut.Shape<Trader> me(Desk desk) {
         return (out, me) -> {
             out.text("name", me.name())
-                    .word("role", me.role()).price("payForSpeed", me.payForSpeed())
+                    .word("role", me.role())
+                    .price("payForSpeed", me.payForSpeed())
                     .object("limits", desk.limitsOf(me.name()), (fields, inForce) -> limits(fields, inForce, false));
             kills(
                     out,

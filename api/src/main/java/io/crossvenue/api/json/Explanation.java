@@ -35,7 +35,11 @@ public final class Explanation {
     public static void write(JsonOut out, Order order) {
         out.object("order", order, OrderJson::order)
                 .list("seen", order.arrival().bestOfEachVenue(), MarketJson::level);
-        MarketJson.comparison(out, order.arrival(), order.saving(), order.children().stream().mapToLong(Child::paidForSpeedMicros).sum());
+        MarketJson.comparison(
+                out,
+                order.arrival(),
+                order.saving(),
+                order.children().stream().mapToLong(Child::paidForSpeedMicros).sum());
         out.list(
                 "history",
                 history(order),
@@ -97,12 +101,21 @@ public final class Explanation {
     }
 
     private static void addChild(List<Step> steps, Child child) {
-        Intent intent = child.intent(); String paid = intent.paidForSpeedMicros() == 0 ? "" : ", paying " + Dollars.moneyText(intent.paidForSpeedMicros()) + " for speed";
+        Intent intent = child.intent();
+        String paid = intent.paidForSpeedMicros() == 0
+                ? ""
+                : ", paying " + Dollars.moneyText(intent.paidForSpeedMicros()) + " for speed";
         steps.add(new Step(
                 child.createdAtMicros(),
                 Event.ROUTED,
                 child.id(),
-                "%s %s at %s on %s%s".formatted(intent.resting() ? "rest" : "take", Sizes.text(intent.size()), Dollars.priceText(intent.price()), child.venue(), paid)));
+                "%s %s at %s on %s%s"
+                        .formatted(
+                                intent.resting() ? "rest" : "take",
+                                Sizes.text(intent.size()),
+                                Dollars.priceText(intent.price()),
+                                child.venue(),
+                                paid)));
         if (child.acknowledgedAtMicros() != 0) {
             steps.add(
                     new Step(child.acknowledgedAtMicros(), Event.ACKNOWLEDGED, child.id(), child.venue() + " has it"));

@@ -90,9 +90,17 @@ public final class MarketJson {
         out.money("saving", saving.micros())
                 .size("comparedSize", saving.size())
                 .money("steppingAsideSaving", arrival.steppingAsideMicros())
-                .money("paidForSpeed", paidForSpeedMicros).list("passedOver", arrival.passedOver(), MarketJson::notTaken).list("waits", arrival.waits(), MarketJson::notTaken); }
+                .money("paidForSpeed", paidForSpeedMicros)
+                .list("passedOver", arrival.passedOver(), MarketJson::notTaken)
+                .list("waits", arrival.waits(), MarketJson::notTaken);
+    }
 
-private static void notTaken(JsonOut out, PassedOver level) { out.text("venue", level.venue()).price("price", level.price()).size("size", level.size()).word("why", level.why()); }
+    private static void notTaken(JsonOut out, PassedOver level) {
+        out.text("venue", level.venue())
+                .price("price", level.price())
+                .size("size", level.size())
+                .word("why", level.why());
+    }
 
     private static long net(Side side, Quote.Leg leg) {
         return leg.grossMicros() + side.cost(leg.feeMicros());

@@ -41,7 +41,9 @@ public final class OrderJson {
             "timeInForce",
             "expireAt",
             "enterBy",
-            "workForMs", "payForSpeed", "venues",
+            "workForMs",
+            "payForSpeed",
+            "venues",
             "postOnly",
             "account",
             "lease");
@@ -79,8 +81,10 @@ public final class OrderJson {
         if (body.has("workForMs")) {
             options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));
         }
-        if (body.has("payForSpeed")) { options = options.withPayForSpeed(body.limit("payForSpeed")); }
-if (body.has("enterBy")) {
+        if (body.has("payForSpeed")) {
+            options = options.withPayForSpeed(body.limit("payForSpeed"));
+        }
+        if (body.has("enterBy")) {
             options = options.withEnterByMicros(body.time("enterBy"));
         }
         if (body.has("account")) {
@@ -158,8 +162,11 @@ if (body.has("enterBy")) {
         if (options.workForMillis() != OrderOptions.UNSET) {
             out.number("workForMs", options.workForMillis());
         }
-        Integer payForSpeed = options.payForSpeed(); if (payForSpeed != null) { out.price("payForSpeed", payForSpeed); }
-if (!options.venues().isEmpty()) {
+        Integer payForSpeed = options.payForSpeed();
+        if (payForSpeed != null) {
+            out.price("payForSpeed", payForSpeed);
+        }
+        if (!options.venues().isEmpty()) {
             out.texts("venues", options.venues());
         }
         if (options.postOnly()) {

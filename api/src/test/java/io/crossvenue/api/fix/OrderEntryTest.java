@@ -102,7 +102,7 @@ class OrderEntryTest {
         "59=1, 59=1|18=G, ExecInst(18) is not supported",
         "59=1, 59=3|18=6, only for gtd and gtc",
         "59=1, 59=3|20100=-1, WorkForMs(20100) must be",
-"59=1, 59=3|20110=1.01, PayForSpeed(20110) must be",
+        "59=1, 59=3|20110=1.01, PayForSpeed(20110) must be",
         "59=1, 59=1|62=20291231-23:59:59, ValidUntilTime(62) has passed",
         "44=0.55, 44=0.12345, Price(44) may have at most 4 decimals",
         "44=0.55, 1=desk, Price(44) is required",

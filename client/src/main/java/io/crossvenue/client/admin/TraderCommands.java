@@ -18,7 +18,8 @@ import picocli.CommandLine.Parameters;
 /** Traders and their keys. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
-    private static final String COLUMNS = "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS) + " payForSpeed";
+    private static final String COLUMNS =
+            "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS) + " payForSpeed";
 
     private TraderCommands() {}
 
@@ -46,12 +47,21 @@ final class TraderCommands {
         @Nullable
         String role;
 
-@Option(names = "--pay-for-speed", paramLabel = "PRICE", description = "For their orders that give none: 0 to 1. Default: as it is, or 0 for someone new.")
-@Nullable String payForSpeed;
+        @Option(
+                names = "--pay-for-speed",
+                paramLabel = "PRICE",
+                description = "For their orders that give none: 0 to 1. Default: as it is, or 0 for someone new.")
+        @Nullable
+        String payForSpeed;
 
-@Override
+        @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            show(api.call("PUT", admin("traders", trader), body().put("role", role).put("payForSpeed", payForSpeed)), TraderCommands::print);
+            show(
+                    api.call(
+                            "PUT",
+                            admin("traders", trader),
+                            body().put("role", role).put("payForSpeed", payForSpeed)),
+                    TraderCommands::print);
         }
     }
 

@@ -33,8 +33,13 @@ final class OrderArguments {
     @Nullable
     Long workForMillis;
 
-@Option(names = "--pay-for-speed", paramLabel = "PRICE", description = "Pay up to this much more a contract, within the limit, to avoid a wait or a slow venue: 0 to 1. Default: yours, which is 0 unless an operator set it.")
-@Nullable String payForSpeed;
+    @Option(
+            names = "--pay-for-speed",
+            paramLabel = "PRICE",
+            description =
+                    "Pay up to this much more a contract, within the limit, to avoid a wait or a slow venue: 0 to 1. Default: yours, which is 0 unless an operator set it.")
+    @Nullable
+    String payForSpeed;
 
     // picocli's own splitting drops empty names, and "," would then mean every venue.
     @Option(names = "--venues", paramLabel = "NAME[,NAME...]", description = "Use only these venues.")
@@ -55,7 +60,8 @@ final class OrderArguments {
                 .put("outcome", no ? "no" : "yes")
                 .put("size", size)
                 .put("limit", limit)
-                .put("workForMs", workForMillis).put("payForSpeed", payForSpeed)
+                .put("workForMs", workForMillis)
+                .put("payForSpeed", payForSpeed)
                 .put("postOnly", postOnly)
                 .put("account", account);
         if (!venues.isEmpty()) {

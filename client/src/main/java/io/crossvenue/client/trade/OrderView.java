@@ -33,7 +33,8 @@ public final class OrderView {
 
     private static String options(JsonNode order) {
         return (order.has("expireAt") ? " until {expireAt}" : "")
-                + (order.has("workForMs") ? ", works for {workForMs} ms" : "") + (order.has("payForSpeed") ? ", pays up to {payForSpeed} for speed" : "")
+                + (order.has("workForMs") ? ", works for {workForMs} ms" : "")
+                + (order.has("payForSpeed") ? ", pays up to {payForSpeed} for speed" : "")
                 + (order.path("postOnly").asBoolean() ? ", post only" : "")
                 + (order.has("venues") ? ", only on {venues}" : "")
                 + (order.has("account") ? ", account {account}" : "")
@@ -74,7 +75,10 @@ public final class OrderView {
         if (new BigDecimal(compared.path("steppingAsideSaving").asText()).signum() != 0) {
             out.line(compared, "Saving from the desk's own orders stepping aside: {steppingAsideSaving}");
         }
-        if (new BigDecimal(compared.path("paidForSpeed").asText("0")).signum() != 0) { out.line(compared, "Paid for speed: {paidForSpeed}"); }
-out.section("Passed over", compared.path("passedOver"), "venue FROM=price size why"); out.section("Waits for", compared.path("waits"), "venue FROM=price size why");
+        if (new BigDecimal(compared.path("paidForSpeed").asText("0")).signum() != 0) {
+            out.line(compared, "Paid for speed: {paidForSpeed}");
+        }
+        out.section("Passed over", compared.path("passedOver"), "venue FROM=price size why");
+        out.section("Waits for", compared.path("waits"), "venue FROM=price size why");
     }
 }

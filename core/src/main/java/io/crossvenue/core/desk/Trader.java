@@ -44,5 +44,7 @@ public record Trader(String name, Role role, List<String> keyHashes, Limits limi
         return new Trader(name, role, other, limits, payForSpeed);
     }
 
-public Trader withPayForSpeed(int price) { return new Trader(name, role, keyHashes, limits, price); }
+    public Trader withPayForSpeed(int price) {
+        return new Trader(name, role, keyHashes, limits, price);
+    }
 }

@@ -18,7 +18,8 @@ public final class ChildFormat {
     private static final int EXPIRES = 2;
     private static final int LATE = 4;
     private static final int REDUCING = 8;
-    private static final int FINALITY = 16; private static final int PAID = 32;
+    private static final int FINALITY = 16;
+    private static final int PAID = 32;
 
     private ChildFormat() {}
 
@@ -31,7 +32,8 @@ public final class ChildFormat {
                         | (expires ? EXPIRES : 0)
                         | (intent.expiresLate() ? LATE : 0)
                         | (intent.askedSize() != 0 ? REDUCING : 0)
-                        | (intent.finality() != null ? FINALITY : 0) | (intent.paidForSpeedMicros() != 0 ? PAID : 0));
+                        | (intent.finality() != null ? FINALITY : 0)
+                        | (intent.paidForSpeedMicros() != 0 ? PAID : 0));
         out.time(intent.lastEntryMicros(), baseMicros).number(intent.tick()).text(intent.fence());
         if (expires) {
             out.time(intent.expireMicros(), baseMicros);
@@ -41,7 +43,10 @@ public final class ChildFormat {
         }
         if (intent.finality() != null) {
             out.code(StoredCodes.FINALITY.of(intent.finality()));
-        } if (intent.paidForSpeedMicros() != 0) { out.number(intent.paidForSpeedMicros()); }
+        }
+        if (intent.paidForSpeedMicros() != 0) {
+            out.number(intent.paidForSpeedMicros());
+        }
     }
 
     public static Intent intent(ByteReader in, long baseMicros) {
@@ -49,7 +54,8 @@ public final class ChildFormat {
         int price = in.intNumber();
         long size = in.size();
         int flags = in.code();
-        ByteReader.require(flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID), "an intent has an unknown flag");
+        ByteReader.require(
+                flags <= (RESTS | EXPIRES | LATE | REDUCING | FINALITY | PAID), "an intent has an unknown flag");
         return new Intent(
                 listing,
                 price,
@@ -61,7 +67,8 @@ public final class ChildFormat {
                 (flags & EXPIRES) == 0 ? 0 : in.time(baseMicros),
                 (flags & LATE) != 0,
                 (flags & REDUCING) == 0 ? 0 : in.size(),
-                (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in), (flags & PAID) == 0 ? 0 : in.number());
+                (flags & FINALITY) == 0 ? null : StoredCodes.FINALITY.read(in),
+                (flags & PAID) == 0 ? 0 : in.number());
     }
 
     static void listing(ByteWriter out, Listing listing) {

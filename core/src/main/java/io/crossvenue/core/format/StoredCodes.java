@@ -55,7 +55,8 @@ public final class StoredCodes {
                     + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE EXPIRING CLOCKS_DISAGREE");
     public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
             PassedOver.Why.class,
-            "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER" + " TOO_SLOW VENUE_BUSY STEPPING_ASIDE IN_DOUBT");
+            "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER"
+                    + " TOO_SLOW VENUE_BUSY STEPPING_ASIDE IN_DOUBT");
     public static final EnumCodes<LeftUnder> FINALITY = new EnumCodes<>(LeftUnder.class, "ORDERED DEADLINE NONE");
 
     private StoredCodes() {}

@@ -114,9 +114,11 @@ final class VenueHealth {
     }
 
     /** Whether a later query than this one has been answered. */
- boolean overtaken(long queryId) { return queryId < answeredId; }
+    boolean overtaken(long queryId) {
+        return queryId < answeredId;
+    }
 
-/** This connection's. */
+    /** This connection's. */
     AnswerWindow answers() {
         return answers;
     }

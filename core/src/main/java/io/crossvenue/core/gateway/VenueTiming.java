@@ -46,9 +46,11 @@ public final class VenueTiming {
     }
 
     /** The next round trip, going by the last few. One quick reply shows that a slow spell is over. It is 0 if none is recent. */
- public long likelyRoundTripNs(long nowNs) { return Math.min(lastTripNs, recent.medianNs(nowNs)); }
+    public long likelyRoundTripNs(long nowNs) {
+        return Math.min(lastTripNs, recent.medianNs(nowNs));
+    }
 
-/** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
+    /** The usual round trip, but at least the quickest reply so far: a quiet venue's first few trips take seconds to gather. */
     long cautiousRoundTripNs() {
         long quickestNs = Math.min(bestTripNs, bestPageNs);
         return Math.max(usualRoundTripNs(), quickestNs == Long.MAX_VALUE ? 0 : quickestNs);

@@ -37,6 +37,7 @@ final class SharedNames {
                         intent.expireMicros(),
                         intent.expiresLate(),
                         intent.askedSize(),
-                        intent.finality(), intent.paidForSpeedMicros());
+                        intent.finality(),
+                        intent.paidForSpeedMicros());
     }
 }

@@ -32,11 +32,15 @@ public record Arrival(
         notTaken = Objects.requireNonNullElse(notTaken, List.of()); // Format version 1 has none.
     }
 
-    public List<PassedOver> passedOver() { return notTaken.stream().filter(size -> !size.why().awaited()).toList(); }
+    public List<PassedOver> passedOver() {
+        return notTaken.stream().filter(size -> !size.why().awaited()).toList();
+    }
 
-public List<PassedOver> waits() { return notTaken.stream().filter(size -> size.why().awaited()).toList(); }
+    public List<PassedOver> waits() {
+        return notTaken.stream().filter(size -> size.why().awaited()).toList();
+    }
 
-/** Each usable venue's best free level, cheapest first. */
+    /** Each usable venue's best free level, cheapest first. */
     public List<Level> bestOfEachVenue() {
         Set<String> venues = new HashSet<>();
         return seen.stream().takeWhile(level -> venues.add(level.venue())).toList();

@@ -90,6 +90,8 @@ public record Child(
         return reserved() - filled;
     }
 
-/** What its fills cost in order to save time, if it was sent to a dearer venue for that. */
- public long paidForSpeedMicros() { return Math.round((double) intent.paidForSpeedMicros() * filled / intent.size()); }
+    /** What its fills cost in order to save time, if it was sent to a dearer venue for that. */
+    public long paidForSpeedMicros() {
+        return Math.round((double) intent.paidForSpeedMicros() * filled / intent.size());
+    }
 }

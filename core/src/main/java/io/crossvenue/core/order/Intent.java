@@ -28,7 +28,8 @@ public record Intent(
         long expireMicros,
         boolean expiresLate,
         @Hundredths long askedSize,
-        @Nullable LeftUnder finality, long paidForSpeedMicros) {
+        @Nullable LeftUnder finality,
+        long paidForSpeedMicros) {
     public Intent {
         fence = Objects.requireNonNullElse(fence, ""); // Format version 1 has none.
     }
@@ -49,7 +50,9 @@ public record Intent(
                 fence,
                 expireMicros,
                 expiresLate,
-                asked < confirmed ? asked : 0, finality, paidForSpeedMicros);
+                asked < confirmed ? asked : 0,
+                finality,
+                paidForSpeedMicros);
     }
 
     /** The least that its size can be at its venue. */

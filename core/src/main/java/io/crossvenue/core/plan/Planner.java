@@ -1,8 +1,5 @@
 package io.crossvenue.core.plan;
 
-import java.util.stream.Stream;
-import java.util.TreeMap;
-import java.util.Map;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
@@ -10,6 +7,9 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Splits size over offers by price net of fees. */
@@ -154,7 +154,8 @@ public final class Planner {
             }
             Map<Long, Level> byCost = new TreeMap<>();
             Stream.concat(known.levels().stream(), added.levels().stream())
-                    .forEach(level -> byCost.merge(side.cost(level.price()), level, (one, other) -> withSize(one, one.size() + other.size())));
+                    .forEach(level -> byCost.merge(
+                            side.cost(level.price()), level, (one, other) -> withSize(one, one.size() + other.size())));
             all.set(all.indexOf(known), new Offer(known.book(), known.rules(), List.copyOf(byCost.values())));
         }
         return all;

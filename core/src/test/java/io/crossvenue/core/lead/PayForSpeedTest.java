@@ -1,12 +1,11 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.venue.VenueReport;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -15,6 +14,7 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.Quote;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,7 +50,9 @@ class PayForSpeedTest {
         shard.b.reports(ChildState.FILLED, 100, new Execution("x", 5_200, 100_00, 0));
 
         assertThat(childrenOf(order)).containsExactly("B 100 5200");
-        assertThat(shard.order(order).children()).extracting(Child::paidForSpeedMicros).containsExactly(2_000_000L);
+        assertThat(shard.order(order).children())
+                .extracting(Child::paidForSpeedMicros)
+                .containsExactly(2_000_000L);
         assertThat(quote.paidForSpeedMicros()).isEqualTo(2_000_000);
         assertThat(quote.legs()).extracting(Quote.Leg::venue).containsExactly("B");
         assertThat(shard.order(order).arrival().passedOver())
@@ -59,7 +61,12 @@ class PayForSpeedTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"SESSION_DROPPED, VENUE_BUSY", "SIZE_IN_DOUBT, IN_DOUBT", "SLOW_VENUE,", "COLLEAGUE_ON_A_FAR_VENUE, STEPPING_ASIDE"})
+    @CsvSource({
+        "SESSION_DROPPED, VENUE_BUSY",
+        "SIZE_IN_DOUBT, IN_DOUBT",
+        "SLOW_VENUE,",
+        "COLLEAGUE_ON_A_FAR_VENUE, STEPPING_ASIDE"
+    })
     void itPaysNoMoreThanThatAndSaysWhatItWaitsFor(Delay delay, PassedOver.Why why) {
         delayA(delay);
         Quote quote = shard.leader.quote("T", "C", buy(100, 199));
@@ -91,7 +98,8 @@ class PayForSpeedTest {
         shard.waitMillis(5);
 
         assertThat(childrenOf(order)).containsExactly("B 100 5200", "A 100 5000");
-        assertThat(shard.order(order).children().get(0).intent().paidForSpeedMicros()).isEqualTo(1_000_000);
+        assertThat(shard.order(order).children().get(0).intent().paidForSpeedMicros())
+                .isEqualTo(1_000_000);
     }
 
     @Test
@@ -121,10 +129,12 @@ class PayForSpeedTest {
 
     @Test
     void aTradersDefaultAppliesUnlessTheOrderGivesItsOwn() {
-        shard.change(new DeskChange.PutTraders(List.of(shard.ledger.desk().trader("T").withPayForSpeed(200))));
+        shard.change(new DeskChange.PutTraders(
+                List.of(shard.ledger.desk().trader("T").withPayForSpeed(200))));
         shard.a.drop();
 
-        assertThat(childrenOf(shard.submit(terms(Side.BUY, 50, 6_000, TimeInForce.IOC)))).containsExactly("B 50 5200");
+        assertThat(childrenOf(shard.submit(terms(Side.BUY, 50, 6_000, TimeInForce.IOC))))
+                .containsExactly("B 50 5200");
         assertThat(childrenOf(shard.submit(buy(50, 0)))).isEmpty();
     }
 
@@ -134,7 +144,16 @@ class PayForSpeedTest {
         shard.newLeader();
         shard.waitMillis(5);
         shard.a.answers(ChildState.REJECTED, 0);
-        shard.a.says(new VenueReport.Found(shard.a.child().childId(), shard.a.now(), 0, shard.a.now(), ChildState.REJECTED, 0, List.of(), VenueReport.Trouble.RATE_LIMIT, ""));
+        shard.a.says(new VenueReport.Found(
+                shard.a.child().childId(),
+                shard.a.now(),
+                0,
+                shard.a.now(),
+                ChildState.REJECTED,
+                0,
+                List.of(),
+                VenueReport.Trouble.RATE_LIMIT,
+                ""));
 
         assertThat(childrenOf(order)).containsExactly("A 100 5000", "A 100 5000", "B 100 5200");
     }
@@ -171,7 +190,8 @@ class PayForSpeedTest {
 
     private List<String> childrenOf(long order) {
         return shard.order(order).children().stream()
-                .map(child -> child.venue() + " " + child.intent().size() / 100 + " " + child.intent().price())
+                .map(child -> child.venue() + " " + child.intent().size() / 100 + " "
+                        + child.intent().price())
                 .toList();
     }
 }

@@ -35,7 +35,8 @@ class ReasonsTest {
     private final Terms buy = terms(BUY, 10, 5_500, IOC);
 
     private void assertQuoteAndOrderSay(Terms terms, Stop why) {
-        assertThat(PassedOver.shortfall(shard.leader.quote("T", "C", terms).arrival().passedOver()))
+        assertThat(PassedOver.shortfall(
+                        shard.leader.quote("T", "C", terms).arrival().passedOver()))
                 .isEqualTo(why);
         assertThat(shard.order(shard.submit(terms)).stop()).isEqualTo(why);
     }
@@ -112,7 +113,8 @@ class ReasonsTest {
     }
 
     private void assertQuoteAndOrderSayAfterTen(Terms terms, Stop why) {
-        assertThat(PassedOver.shortfall(shard.leader.quote("T", "C", terms).arrival().passedOver()))
+        assertThat(PassedOver.shortfall(
+                        shard.leader.quote("T", "C", terms).arrival().passedOver()))
                 .isEqualTo(why);
         long order = shard.submit(terms);
         shard.waitMillis(5);

@@ -77,8 +77,11 @@ public final class ClientRecord {
         if (terms.expireAtMicros() != 0) {
             value("expireAt", terms.expireAtMicros());
         }
-        Integer payForSpeed = options.payForSpeed(); if (payForSpeed != null) { text("payForSpeed", Dollars.priceText(payForSpeed)); }
-if (options.workForMillis() != OrderOptions.UNSET) {
+        Integer payForSpeed = options.payForSpeed();
+        if (payForSpeed != null) {
+            text("payForSpeed", Dollars.priceText(payForSpeed));
+        }
+        if (options.workForMillis() != OrderOptions.UNSET) {
             value("workForMs", options.workForMillis());
         }
         if (!options.venues().isEmpty()) {

@@ -78,8 +78,11 @@ final class FixLine implements TraderLine, FixConnection.Listener {
             if (terms.options().enterByMicros() != 0) {
                 out.micros(Tag.VALID_UNTIL_TIME, terms.options().enterByMicros());
             }
-            Integer payForSpeed = terms.options().payForSpeed(); if (payForSpeed != null) { out.text(Tag.PAY_FOR_SPEED, Dollars.priceText(payForSpeed)); }
-if (terms.options().workForMillis() != OrderOptions.UNSET) {
+            Integer payForSpeed = terms.options().payForSpeed();
+            if (payForSpeed != null) {
+                out.text(Tag.PAY_FOR_SPEED, Dollars.priceText(payForSpeed));
+            }
+            if (terms.options().workForMillis() != OrderOptions.UNSET) {
                 out.number(Tag.WORK_FOR_MS, terms.options().workForMillis());
             }
         });

@@ -50,8 +50,11 @@ record OrderMessage(@Nullable OrderUpdate order, String cursor, boolean live, St
             if (terms.options().enterByMicros() != 0) {
                 json.writeStringField("enterBy", Words.time(terms.options().enterByMicros()));
             }
-            Integer payForSpeed = terms.options().payForSpeed(); if (payForSpeed != null) { json.writeStringField("payForSpeed", Dollars.priceText(payForSpeed)); }
-if (terms.options().workForMillis() != OrderOptions.UNSET) {
+            Integer payForSpeed = terms.options().payForSpeed();
+            if (payForSpeed != null) {
+                json.writeStringField("payForSpeed", Dollars.priceText(payForSpeed));
+            }
+            if (terms.options().workForMillis() != OrderOptions.UNSET) {
                 json.writeNumberField("workForMs", terms.options().workForMillis());
             }
             json.writeEndObject();

@@ -31,7 +31,8 @@ public record OrderFlow(
         double rampSec,
         @Nullable Double dropAfterMs,
         @Nullable Boolean repeatInFlood,
-        @Nullable Integer workForMs, @Nullable BigDecimal payForSpeed) {
+        @Nullable Integer workForMs,
+        @Nullable BigDecimal payForSpeed) {
 
     static final double PER_SEC_MAX = 1e6;
 
@@ -50,7 +51,10 @@ public record OrderFlow(
         Bounds.within("enterWithinMs", enterWithinMs, 0, 86_400_000);
         Bounds.within("rampSec", rampSec, 0, 1e6);
         Bounds.within("dropAfterMs", dropAfterMs, 1, 86_400_000);
-        Bounds.within("workForMs", workForMs, 0, OrderOptions.WORK_FOR_MILLIS_MAX); if (payForSpeed != null) { Dollars.limit("payForSpeed", payForSpeed); }
+        Bounds.within("workForMs", workForMs, 0, OrderOptions.WORK_FOR_MILLIS_MAX);
+        if (payForSpeed != null) {
+            Dollars.limit("payForSpeed", payForSpeed);
+        }
     }
 
     /** Whether a flooded shard's refusal is tried on the other routers, although they have the same leader. */
@@ -76,7 +80,8 @@ public record OrderFlow(
                 rampSec,
                 dropAfterMs,
                 repeatInFlood,
-                workForMs, payForSpeed);
+                workForMs,
+                payForSpeed);
     }
 
     /** Log-normal, in contracts. Without a {@code p99} every order has the median size. */

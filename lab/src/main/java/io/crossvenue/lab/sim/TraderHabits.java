@@ -38,7 +38,8 @@ final class TraderHabits implements FrontDialer.Habits {
     /** What traders did. */
     enum Whim {
         ORDER_FOR_NO,
-        WORKED_FOR_A_TIME, PAID_FOR_SPEED,
+        WORKED_FOR_A_TIME,
+        PAID_FOR_SPEED,
         CHOSE_VENUES,
         POST_ONLY,
         LATE_REPEAT,
@@ -170,7 +171,11 @@ final class TraderHabits implements FrontDialer.Habits {
         if (own.nextInt(4) == 0) {
             world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
             options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
-        } if (own.nextInt(6) == 0) { world.count(Whim.PAID_FOR_SPEED); options = options.withPayForSpeed(List.of(25, 100, 200, Dollars.ONE).get(own.nextInt(4))); }
+        }
+        if (own.nextInt(6) == 0) {
+            world.count(Whim.PAID_FOR_SPEED);
+            options = options.withPayForSpeed(List.of(25, 100, 200, Dollars.ONE).get(own.nextInt(4)));
+        }
         return options;
     }
 

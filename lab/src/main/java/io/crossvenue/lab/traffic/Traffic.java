@@ -1,7 +1,6 @@
 package io.crossvenue.lab.traffic;
 
 import io.crossvenue.core.money.Dollars;
-import java.math.BigDecimal;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
@@ -11,6 +10,7 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.lab.scenario.OrderFlow;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.venue.random.LogNormal;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -63,23 +63,18 @@ public final class Traffic {
         long enterBy = enterWithinMs == null ? 0 : wholeMillis(due + (long) (enterWithinMs * 1000));
         Integer workForMs = flow.workForMs();
         int workFor = ioc && workForMs != null ? workForMs : OrderOptions.UNSET;
-OrderOptions options = OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor);
-BigDecimal payForSpeed = flow.payForSpeed();
-if (ioc && payForSpeed != null) { options = options.withPayForSpeed(Dollars.limit("payForSpeed", payForSpeed)); }
+        OrderOptions options = OrderOptions.NONE.withEnterByMicros(enterBy).withWorkForMillis(workFor);
+        BigDecimal payForSpeed = flow.payForSpeed();
+        if (ioc && payForSpeed != null) {
+            options = options.withPayForSpeed(Dollars.limit("payForSpeed", payForSpeed));
+        }
 
         return new PlannedOrder(
                 due,
                 arrival.trader(),
                 Scenario.contractName(arrival.contract()),
                 idPrefix + ++count,
-                new Terms(
-                        side,
-                        Outcome.YES,
-                        size,
-                        limit,
-                        ioc ? TimeInForce.IOC : TimeInForce.GTD,
-                        expireAt,
-                        options),
+                new Terms(side, Outcome.YES, size, limit, ioc ? TimeInForce.IOC : TimeInForce.GTD, expireAt, options),
                 ioc ? 0 : cancelAt,
                 readAt,
                 random.nextDouble() < flow.repeatShare(),

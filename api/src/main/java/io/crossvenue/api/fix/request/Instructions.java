@@ -1,11 +1,11 @@
 package io.crossvenue.api.fix.request;
 
-import io.crossvenue.core.money.Dollars;
-import java.math.BigDecimal;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.fix.Tag;
+import java.math.BigDecimal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +14,8 @@ public record Instructions(
         @Nullable String account,
         @Nullable String execInst,
         @Nullable String destinations,
-        @Nullable Long workForMillis, @Nullable BigDecimal payForSpeed,
+        @Nullable Long workForMillis,
+        @Nullable BigDecimal payForSpeed,
         @Nullable Long enterByMicros) {
 
     /** ExecInst's "participate, do not initiate". */
@@ -25,7 +26,8 @@ public record Instructions(
                 message.optionalText(Tag.ACCOUNT),
                 message.optionalText(Tag.EXEC_INST),
                 message.optionalText(Tag.EX_DESTINATION),
-                message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null, message.has(Tag.PAY_FOR_SPEED) ? message.decimal(Tag.PAY_FOR_SPEED) : null,
+                message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null,
+                message.has(Tag.PAY_FOR_SPEED) ? message.decimal(Tag.PAY_FOR_SPEED) : null,
                 message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null);
     }
 
@@ -48,8 +50,10 @@ public record Instructions(
                     "WorkForMs(" + Tag.WORK_FOR_MS + ") must be from 0 to " + OrderOptions.WORK_FOR_MILLIS_MAX);
             options = options.withWorkForMillis(workForMillis.intValue());
         }
-        if (payForSpeed != null) { options = options.withPayForSpeed(Dollars.limit("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", payForSpeed)); }
-if (enterByMicros != null) {
+        if (payForSpeed != null) {
+            options = options.withPayForSpeed(Dollars.limit("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", payForSpeed));
+        }
+        if (enterByMicros != null) {
             Refusal.require(enterByMicros > 0, "ValidUntilTime(62) must be after 1970");
             options = options.withEnterByMicros(enterByMicros);
         }

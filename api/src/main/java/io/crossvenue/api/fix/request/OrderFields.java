@@ -1,6 +1,5 @@
 package io.crossvenue.api.fix.request;
 
-import java.util.Objects;
 import io.crossvenue.api.fix.session.Inbound;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.money.Dollars;
@@ -15,6 +14,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.fix.Tag;
 import java.math.BigDecimal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,7 +97,8 @@ public record OrderFields(
         keep("Account(1)", options.account().isEmpty() || stated.account().equals(options.account()));
         keep("ExecInst(18)", stated.postOnly() == options.postOnly());
         keep("ExDestination(100)", stated.venues().equals(options.venues()));
-        keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis()); keep("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", Objects.equals(stated.payForSpeed(), options.payForSpeed()));
+        keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
+        keep("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", Objects.equals(stated.payForSpeed(), options.payForSpeed()));
 
         // OrderQty is net of busts, and an order's size is not. A repeat may be from before the latest of them.
         Amendment amendment = amendment(id, 0);

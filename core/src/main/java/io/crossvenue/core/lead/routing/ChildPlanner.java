@@ -1,17 +1,14 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.order.Side;
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.lead.jobs.Tactics;
-import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Turns offers into one round of children, by net price alone. Each child is aimed at exactly the size that it wants. */
 public final class ChildPlanner {
@@ -40,7 +37,8 @@ public final class ChildPlanner {
             long waiting = Offer.size(stillHoped);
             return now.stream().anyMatch(ChildPlanner::tooSmall)
                     ? null
-                    : new Round(now, waiting, stillHoped, Planner.split(Planner.without(fallback, bought), side, waiting));
+                    : new Round(
+                            now, waiting, stillHoped, Planner.split(Planner.without(fallback, bought), side, waiting));
         }
     }
 

@@ -27,12 +27,7 @@ public final class MarketSurvey {
     private final UnusedSize unused;
     private final Time time;
 
-    MarketSurvey(
-            Proposals proposals,
-            Liquidity liquidity,
-            Offers offers,
-            TakingPlanner planner,
-            Time time) {
+    MarketSurvey(Proposals proposals, Liquidity liquidity, Offers offers, TakingPlanner planner, Time time) {
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.time = time;
@@ -40,14 +35,19 @@ public final class MarketSurvey {
         unused = new UnusedSize(liquidity, offers);
     }
 
-    public Quote quote(String trader, String contract, Terms terms) { TakingPlan plan = plan(trader, contract, terms); List<Offer> legs = plan.legs();
+    public Quote quote(String trader, String contract, Terms terms) {
+        TakingPlan plan = plan(trader, contract, terms);
+        List<Offer> legs = plan.legs();
         List<Saving.Part> parts = legs.stream()
                 .flatMap(leg -> leg.levels().stream().map(level -> new Offer(leg.book(), leg.rules(), List.of(level))))
                 .map(level -> new Saving.Part(level.size(), level.priced(terms).surplusMicros()))
                 .toList();
         Arrival arrival = arrival(plan);
         return new Quote(
-                legs.stream().map(leg -> leg.priced(terms)).toList(), arrival, Saving.of(parts, arrival, terms), plan.paidForSpeedMicros());
+                legs.stream().map(leg -> leg.priced(terms)).toList(),
+                arrival,
+                Saving.of(parts, arrival, terms),
+                plan.paidForSpeedMicros());
     }
 
     /** Why an immediate order gets no more, when its choice among the usable books has no offer. */
@@ -73,7 +73,8 @@ public final class MarketSurvey {
         return planner.plan(Taker.arriving(trader, contract, terms, proposals.atMicros(), time.nowNs()));
     }
 
-    public Arrival arrival(TakingPlan plan) { Colleagues.Choice choice = plan.choice;
+    public Arrival arrival(TakingPlan plan) {
+        Colleagues.Choice choice = plan.choice;
         Terms terms = choice.taker().terms();
         List<Level> seen = new ArrayList<>();
         for (Book book : liquidity.books(choice.taker().contract())) {

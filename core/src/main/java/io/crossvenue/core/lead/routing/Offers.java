@@ -235,7 +235,7 @@ final class Offers {
                 return 0;
             }
             long free = ours.freeSize(side, price, shown);
-            if (free >= Math.min(shown, taker.size()) ) {
+            if (free >= Math.min(shown, taker.size())) {
                 return free;
             }
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);

@@ -9,8 +9,6 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -92,7 +90,8 @@ final class OrderPlanner {
     }
 
     /** A new order has just been surveyed, and that work is not done twice. */
-    private TakingPlan takes(Order order, Taker taker) { TakingPlan surveyed = taker.work().arrival;
+    private TakingPlan takes(Order order, Taker taker) {
+        TakingPlan surveyed = taker.work().arrival;
         return surveyed != null
                         && taker.size() == taker.terms().size()
                         && liquidity.books(order).stream()

@@ -56,8 +56,15 @@ public final class OrderScheduler {
 
     /** So much of the order, as a plan sees it now. */
     Taker taker(Order order, OrderWork work, long size) {
-        return new Taker(order.key().trader(), 
-                order.key().contract(), order.terms(), size, order, work, work.time(order, time), time.nowNs());
+        return new Taker(
+                order.key().trader(),
+                order.key().contract(),
+                order.terms(),
+                size,
+                order,
+                work,
+                work.time(order, time),
+                time.nowNs());
     }
 
     /** Whether the order's own past on that venue lets it send another child there. */

@@ -19,7 +19,8 @@ public final class OrderWork {
     final List<String> unanswered = new ArrayList<>(0);
 
     /** In the round that shares the submit's entry: the plan from which its explanation was made. */
-    @Nullable TakingPlan arrival;
+    @Nullable
+    TakingPlan arrival;
     /** Until when it claims size that it will take once its resting child is back, if it does. */
     public long movingUntilNs = NEVER;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */

@@ -62,7 +62,11 @@ final class PayForSpeed {
         Side side = taker.terms().side();
         List<Offer> best = Planner.together(round.legs(), round.hoped(), side);
         List<Offer> atOnce = splitter.split(quick, taker.terms(), taker.size());
-        return swap(Planner.without(best, atOnce), Planner.without(atOnce, best), side, price * Dollars.MICROS_PER_PRICE_UNIT);
+        return swap(
+                Planner.without(best, atOnce),
+                Planner.without(atOnce, best),
+                side,
+                price * Dollars.MICROS_PER_PRICE_UNIT);
     }
 
     /** The dearest awaited contract is replaced by the cheapest other one, for as long as that is within the price. */
@@ -72,13 +76,18 @@ final class PayForSpeed {
         long size = 0;
         for (Part dearer : cheapestFirst(instead, side)) {
             long unused = dearer.size;
-            while (unused > 0 && !left.isEmpty() && dearer.costMicros - left.get(left.size() - 1).costMicros <= mostMicros) {
+            while (unused > 0
+                    && !left.isEmpty()
+                    && dearer.costMicros - left.get(left.size() - 1).costMicros <= mostMicros) {
                 Part replaced = left.remove(left.size() - 1);
                 long some = Math.min(unused, replaced.size);
                 if (some < replaced.size) {
                     left.add(new Part(replaced.book, replaced.costMicros, replaced.size - some));
                 }
-                paid.merge(dearer.book, Sizes.totalMicros(Math.max(0, dearer.costMicros - replaced.costMicros), some), Long::sum);
+                paid.merge(
+                        dearer.book,
+                        Sizes.totalMicros(Math.max(0, dearer.costMicros - replaced.costMicros), some),
+                        Long::sum);
                 unused -= some;
                 size += some;
             }

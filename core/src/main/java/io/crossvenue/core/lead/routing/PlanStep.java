@@ -16,7 +16,9 @@ sealed interface PlanStep {
      * @param paidForSpeedMicros how much more it costs than the size that the order would have had to wait for
      */
     record Take(Offer leg, long paidForSpeedMicros) implements PlanStep {
-        Take(Offer leg) { this(leg, 0); }
+        Take(Offer leg) {
+            this(leg, 0);
+        }
     }
 
     /** Sends a child that rests, at a price of the order's outcome. */

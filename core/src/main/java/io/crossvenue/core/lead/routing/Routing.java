@@ -85,7 +85,7 @@ public final class Routing implements Decisions.Decider {
         Offers offers = new Offers(liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
- survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
+        survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
         recalls = new ChildRecalls(
                 proposals,
                 liquidity,
@@ -98,8 +98,7 @@ public final class Routing implements Decisions.Decider {
                 queued,
                 time,
                 events);
-        planner = new OrderPlanner(
-                proposals, liquidity, scheduler, offers, taking, survey, resting, reserved, recalls);
+        planner = new OrderPlanner(proposals, liquidity, scheduler, offers, taking, survey, resting, reserved, recalls);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
@@ -286,8 +285,10 @@ public final class Routing implements Decisions.Decider {
         return waiting;
     }
 
-    private void take(Order order, OrderWork work, PlanStep.Take take) { Offer leg = take.leg();
-        Child child = send(order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false, take.paidForSpeedMicros());
+    private void take(Order order, OrderWork work, PlanStep.Take take) {
+        Offer leg = take.leg();
+        Child child = send(
+                order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false, take.paidForSpeedMicros());
         if (child != null) {
             liquidity.reserveForChild(child.id(), order, leg);
         }
@@ -334,7 +335,8 @@ public final class Routing implements Decisions.Decider {
         }
     }
 
-    private @Nullable Child send(Order order, OrderWork work, Book book, int price, long size, boolean rests, long paidForSpeedMicros) {
+    private @Nullable Child send(
+            Order order, OrderWork work, Book book, int price, long size, boolean rests, long paidForSpeedMicros) {
         if (proposals.order(order.number()).atChildCap()) {
             return null;
         }
@@ -360,7 +362,8 @@ public final class Routing implements Decisions.Decider {
                             end.expireMicros(),
                             false,
                             0,
-                            gateway.terms().finality().stored(), paidForSpeedMicros)));
+                            gateway.terms().finality().stored(),
+                            paidForSpeedMicros)));
         } catch (Refusal bug) {
             events.accept(RoutingEvent.INTENT_REFUSED);
             scheduler.later(order, work, Gateway.STUCK_NS);

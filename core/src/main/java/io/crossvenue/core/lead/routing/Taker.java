@@ -13,7 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param size how much of it is to be planned
  * @param order null for a quote, and for an order that is not yet in the ledger
  */
-record Taker(String trader, String contract, Terms terms, long size, @Nullable Order order, OrderWork work, OrderTime time, long nowNs) {
+record Taker(
+        String trader,
+        String contract,
+        Terms terms,
+        long size,
+        @Nullable Order order,
+        OrderWork work,
+        OrderTime time,
+        long nowNs) {
     static Taker arriving(String trader, String contract, Terms terms, long wallMicros, long nowNs) {
         OrderTime time = OrderTime.of(terms, wallMicros, 0, true);
         return new Taker(trader, contract, terms, terms.size(), null, new OrderWork(nowNs), time, nowNs);

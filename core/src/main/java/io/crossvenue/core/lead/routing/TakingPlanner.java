@@ -18,7 +18,8 @@ final class TakingPlanner {
     private final LastRound lastRound;
     private final PayForSpeed speed;
 
-    TakingPlanner(Proposals proposals, Liquidity liquidity, Offers offers, Colleagues colleagues, ChildPlanner splitter) {
+    TakingPlanner(
+            Proposals proposals, Liquidity liquidity, Offers offers, Colleagues colleagues, ChildPlanner splitter) {
         this.liquidity = liquidity;
         this.offers = offers;
         this.colleagues = colleagues;
@@ -31,7 +32,8 @@ final class TakingPlanner {
         Colleagues.Choice choice = colleagues.choose(taker, false);
         ChildPlanner.Round cheapest = round(taker, choice.offers());
         PayForSpeed.Swap swap = speed.swap(taker, choice.offers(), cheapest);
-        ChildPlanner.Round round = cheapest.swapping(swap.givenUp(), swap.bought(), taker.terms().side());
+        ChildPlanner.Round round =
+                cheapest.swapping(swap.givenUp(), swap.bought(), taker.terms().side());
         if (round == null) {
             round = cheapest;
             swap = PayForSpeed.Swap.NONE;
@@ -42,11 +44,15 @@ final class TakingPlanner {
             if (ready && !taker.work().waiting.blockedAt(leg.venue())) {
                 long paidMicros = swap.paidMicros().getOrDefault(leg.book(), 0L);
                 for (PlanStep step : colleagues.take(taker, leg, choice)) {
-                    steps.add(paidMicros > 0 && step instanceof PlanStep.Take take ? new PlanStep.Take(take.leg(), paidMicros) : step);
+                    steps.add(
+                            paidMicros > 0 && step instanceof PlanStep.Take take
+                                    ? new PlanStep.Take(take.leg(), paidMicros)
+                                    : step);
                 }
                 continue;
             }
-            steps.add(new PlanStep.Wait(PlanStep.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
+            steps.add(new PlanStep.Wait(
+                    PlanStep.Reason.VENUE_BUSY, leg, taker.time().waitNs()));
             if (!taker.terms().immediate() && !ready) {
                 steps.add(new PlanStep.Unplaced(Hold.VENUES_BUSY));
             }
@@ -65,7 +71,7 @@ final class TakingPlanner {
     private ChildPlanner.Round round(Taker taker, List<Offer> sure) {
         Terms terms = taker.terms();
         Order order = taker.order();
- List<Offer> risky = order == null ? List.of() : lastRound.risky(order, taker.time(), sure);
+        List<Offer> risky = order == null ? List.of() : lastRound.risky(order, taker.time(), sure);
         if (!risky.isEmpty()) {
             List<Offer> safe = sure.stream()
                     .filter(offer -> Offer.on(offer.book(), risky) == null)
@@ -98,5 +104,4 @@ final class TakingPlanner {
         }
         return ns;
     }
-
 }

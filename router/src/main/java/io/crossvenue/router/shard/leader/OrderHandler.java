@@ -157,7 +157,8 @@ public final class OrderHandler {
     private void quote(Caller caller, Call.ShowQuote call) {
         Consumer<Holding> answer = stored -> {
             term.leader.requireAllowed(new OrderKey(call.trader(), call.contract(), ""), call.terms(), stored);
-            Notice quote = new Notice.QuoteIs(caller.id(), term.leader.quote(call.trader(), call.contract(), call.terms()));
+            Notice quote =
+                    new Notice.QuoteIs(caller.id(), term.leader.quote(call.trader(), call.contract(), call.terms()));
             term.tellWhenCommitted(caller, quote);
         };
         if (!needsHolding(call.trader())) {

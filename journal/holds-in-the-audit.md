@@ -1,0 +1,31 @@
+# Holds and claims in the audit's price check
+
+## The problem
+Three of 42 simulated seeds failed `price-passed-over`. An earlier order may hold size while it waits, and then not take it. No venue's record shows a hold, so the later order seemed to have passed that size over.
+The check was also too loose in three ways, which [a review](changed-checks-of-0.5.0.md#the-price-check) had listed.
+
+## The options
+| Option | Outcome |
+|---|---|
+| Have the router record its holds | Not built. The audit would be taking the router's word. |
+| Make later orders wait behind every hold | Not built. It is the convoy that [firm claims](firm-claims.md) remove. |
+| **Work out from the records who had the right to hold** | An earlier order on the same side, whose limit and venues allow the price, may have held as much as it had yet to send anywhere. |
+
+The earliest order on a side has no such excuse, so a router that hides a price from everyone still fails. An order that ends short has it only if its time was up.
+The excuse cannot tell which price an order held. While many orders wait for a sick venue, it can therefore hide a fault that hits only later orders.
+
+## What became stricter
+- Each dearer child is judged by the moment at which it left. A wait used to explain a round from before it began.
+- A colleague's child at the best price excused the whole level. Venues now record the least that other firms had there and how much of it left, so size that was surely ahead counts.
+- A colleague's child excused a price for 5 s after its end. That now holds only if a reply about it was withheld.
+
+## The seeds
+We ran the two seeds that still replay, on the parent of `20ba130e`, and gave the same records to both checks. Seed 8208 of `price-run` had failed on a build that was not kept.
+
+| Run | Old check | New check |
+|---|--:|---|
+| `price-run` with 400 ms, seed 8303 | 1 | None. An earlier order held the size. |
+| `sick-venue`, seed 8301 | 10 | The two of the order that lost its turn, which was a fault of the router's and is fixed. |
+
+The first version left a third finding in seed 8301. That order's own share had waited for birch, which had fallen silent, and then did better on cedar.
+A venue's record shows such a silence, so it now excuses a share that did as well afterwards.
