@@ -26,3 +26,7 @@ These are explained from the checker's rules and the code, since the records wer
   A 410 needs a commit that moves the log's clock. A front that has no answer after 4 s, or loses the leader that it asked, must say 504, which is true. No order was entered late.
 - **A child filled 0.19 s after its expiry,** where the checker allows 0.15. A venue that keeps expiries checks them before each trade. At any other, only the router's cancel ends the child,
   and it leaves 100 ms ahead. It needs a timer, a commit and the venue's own turn, so three waits of 100 ms make it this late. [The manual](../../docs/routing.md#expiry) says that such a child can fill late if the shard or the venue is slow.
+
+## Afterwards
+The same plan of crashes ran once on three cores that nine busy loops shared. No router reported ready or serving without a majority, and every late submit got its final answer.
+32 children filled late, all during faults and at venues that keep no expiries. The checker also flagged one FIX cancel that was refused, and took effect when its client resent it after reconnecting.
