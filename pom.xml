@@ -16,6 +16,7 @@
     <module>fix</module>
     <module>venue-api</module>
     <module>venue-fix</module>
+    <module>venue-kalshi</module>
     <module>venue-testkit</module>
     <module>sample-adapter</module>
     <module>router</module>
@@ -99,6 +100,11 @@
       <dependency>
         <groupId>io.crossvenue</groupId>
         <artifactId>crossvenue-venue-fix</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.crossvenue</groupId>
+        <artifactId>crossvenue-venue-kalshi</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

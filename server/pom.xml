@@ -23,6 +23,10 @@
       <artifactId>crossvenue-venue-fix</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-venue-kalshi</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

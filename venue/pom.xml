@@ -15,6 +15,10 @@
       <artifactId>crossvenue-venue-fix</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.crossvenue</groupId>
+      <artifactId>crossvenue-venue-kalshi</artifactId>
+    </dependency>
+    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
     </dependency>

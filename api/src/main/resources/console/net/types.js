@@ -102,6 +102,8 @@
  * @property {number} size
  * @property {number} ageMs
  * @property {number} queries
+ * @property {"not-found" | "shut-out" | "live" | "ended"} [lastAnswer]
+ * @property {number} [answerAgeMs]
  *
  * @typedef {{orderId: string, trader: string, contract: string}} PausedOrder
  *

@@ -94,7 +94,7 @@ function addFill(fills) {
     "div.fields",
     field("Execution id", { name: "execId", required: true }),
     field("Price", { name: "price", required: true, inputmode: "decimal" }),
-    field("Size", { name: "size", required: true, pattern: "[0-9]+" }),
+    field("Size", { name: "size", required: true, pattern: "[0-9]+([.][0-9]{1,2})?" }),
     field("Fee", { name: "fee", required: true, inputmode: "decimal" }),
     button("Remove", () => row.remove()),
   );

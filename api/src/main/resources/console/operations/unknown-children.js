@@ -3,11 +3,13 @@ import { count, duration } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
+import { askToSettleLost, isLost, lastAnswer, STUCK_MS } from "./lost-children.js";
 import { withOrderLinks } from "./order-links.js";
 import { askToSettle } from "./settle.js";
 
-/** Younger children are nearly always settled by their venue's next answer. */
-const STUCK_MS = 5000;
+/** @type {import("../net/types.js").UnknownChild[]} */
+let lost = [];
+byId("settle-lost").addEventListener("click", () => askToSettleLost(lost));
 
 /** @type {import("../ui/table.js").Column<import("../net/types.js").UnknownChild>[]} */
 const COLUMNS = [
@@ -18,6 +20,7 @@ const COLUMNS = [
   { title: "Contract", style: "name", cell: ({ contract }) => contract },
   { title: "Size", style: "number", cell: ({ size }) => count(size) },
   { title: "Queries", style: "number", cell: ({ queries }) => count(queries) },
+  { title: "Last answer", cell: lastAnswer },
   {
     title: "By hand",
     style: "number.tight",
@@ -33,6 +36,8 @@ export function showUnknownChildren({ shards, unreachable }) {
   const known = total > oldest.length ? `The oldest ${oldest.length} of ${count(total)}` : count(total);
   const partly = total > 0 ? `${known}, on the shards that answer` : "Not known";
   say(byId("unknown-note"), unreachable.length ? partly : known);
+  lost = oldest.filter(isLost);
+  byId("settle-lost").hidden = lost.length === 0;
   redraw(
     byId("unknown-body"),
     table(COLUMNS, oldest, whenEmpty, ({ childId }) => childId),

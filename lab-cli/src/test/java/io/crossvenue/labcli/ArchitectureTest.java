@@ -53,14 +53,14 @@ class ArchitectureTest {
             entry("replication", "platform"),
             entry("fix", "platform"),
             entry("adapter", "core platform"),
-            entry("venuefix", "core platform fix adapter"),
+            entry("venuefix", "core platform fix adapter"), entry("venuekalshi", "core platform adapter"),
             entry("router", "core platform replication adapter"),
             entry("config", "core platform replication adapter router"),
             entry("api", "core platform replication fix router config"),
             entry("client", "core config api"),
-            entry("server", "core platform replication router config api client"),
+            entry("server", "core platform replication adapter router config api client"),
             entry("virtual", "platform"),
-            entry("venue", "platform fix venuefix"));
+            entry("venue", "platform fix venuefix venuekalshi"));
 
     private static final List<String> LAB = List.of("virtual", "venue", "lab", "labcli", "testkit");
 
@@ -87,10 +87,10 @@ class ArchitectureTest {
     void aSimulatedVenueSharesOnlyWireFormatsWithTheRouter() {
         noClasses()
                 .that()
-                .resideInAnyPackage(in("venue"), in("venuefix.orders"), in("venuefix.feed"))
+                .resideInAnyPackage(in("venue"), in("venuefix.orders"), in("venuefix.feed"), in("venuekalshi.wire"))
                 .should()
                 .dependOnClassesThat()
-                .resideInAnyPackage(in("core"), in("adapter"), "io.crossvenue.venuefix")
+                .resideInAnyPackage(in("core"), in("adapter"), "io.crossvenue.venuefix", "io.crossvenue.venuekalshi")
                 .check(CODE);
     }
 
@@ -109,7 +109,7 @@ class ArchitectureTest {
                             .forEach(modules::add);
                 }
             }
-            assertThat(modules).contains("router", "venuefix").doesNotContainAnyElementsOf(LAB);
+            assertThat(modules).contains("router", "venuefix", "venuekalshi").doesNotContainAnyElementsOf(LAB);
         }
     }
 
@@ -154,7 +154,7 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         in("fix"),
-                        in("venuefix"),
+                        in("venuefix"), in("venuekalshi"),
                         in("replication"),
                         in("venue"),
                         in("router"),
@@ -163,7 +163,7 @@ class ArchitectureTest {
                 .and()
                 .resideOutsideOfPackages(in("replication.probe"))
                 .and()
-                .haveNameNotMatching(".*\\.(RocksTables|VenueProcess|ControlServer).*")
+                .haveNameNotMatching(".*\\.(RocksTables|VenueProcess|ControlServer|KeyFile).*")
                 .should()
                 .accessTargetWhere(THE_REAL_WORLD)
                 .check(CODE);

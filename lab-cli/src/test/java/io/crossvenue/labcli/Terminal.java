@@ -15,7 +15,7 @@ public record Terminal(TestCluster cluster) {
     public record Run(int exit, String out, String err) {}
 
     /** Words are split at spaces. */
-    static Run execute(String line, String... more) {
+    public static Run execute(String line, String... more) {
         StringWriter out = new StringWriter();
         StringWriter err = new StringWriter();
         int exit = Crossvenue.commandLine()

@@ -1,5 +1,12 @@
 package io.crossvenue.venue;
 
+import io.crossvenue.venue.kalshi.AccountOrders;
+import io.crossvenue.venue.feed.BinarySubscriber;
+import io.crossvenue.venue.engine.EngineReport;
+import io.crossvenue.venue.kalshi.KalshiPort;
+import io.crossvenue.venue.kalshi.MarketStream;
+import io.crossvenue.venue.gateway.OrderPort;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
@@ -18,7 +25,6 @@ import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.feed.Feed;
 import io.crossvenue.venue.gateway.OrderGateway;
-import io.crossvenue.venue.gateway.ReplyPath;
 import io.crossvenue.venue.gateway.Sessions;
 import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.market.GivenBooks;
@@ -54,7 +60,7 @@ public final class Venue {
     private final StandingPrices standingPrices;
     private final Makers makers;
     private final Engine engine;
-    private final OrderGateway gateway;
+    private final OrderPort gateway;
     private final MarketDriver market;
     private final GivenBooks givenBooks;
     private final Address fixAddress;
@@ -68,7 +74,8 @@ public final class Venue {
         Path record = config.record();
         Disk.File file = host.disk().open(record);
         finished = new FinishedChildren(host.disk(), record.resolveSibling(record.getFileName() + ".index"));
-        RecordReplay earlier = new RecordReplay(context, file, finished, account);
+        boolean kalshi = config.venue().protocol() == VenueSettings.Protocol.KALSHI; AccountOrders orders = new AccountOrders(context);
+RecordReplay earlier = new RecordReplay(context, file, finished, account, kalshi ? orders : new RecordReplay.Witness() {});
         recorder = new Recorder(loop(), config.name(), file);
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
@@ -76,10 +83,9 @@ public final class Venue {
         standingPrices = new StandingPrices(context, feed.books(), recorder);
         feed.books().alsoTell(standingPrices);
         makers = new Makers(context, feed.books(), fair, this::matcher);
-        Sessions sessions = new Sessions(context);
-        ReplyPath replies = new ReplyPath(context, sessions, recorder);
-        engine = new Engine(context, feed.books(), makers, recorder, finished, account, replies::unasked);
-        gateway = new OrderGateway(context, sessions, engine, recorder, replies);
+        
+        engine = new Engine(context, feed.books(), makers, recorder, finished, account, this::unasked);
+        gateway = kalshi ? new KalshiPort(context, engine, recorder, account, feed, orders) : new OrderGateway(context, engine, recorder);
         market = new MarketDriver(context, fair, makers, matcher(), feed);
         givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
 
@@ -94,7 +100,7 @@ public final class Venue {
         loop().execute(() -> start(earlier));
         Network network = host.network(config.tls());
         fixAddress = network.listen(loop(), config.fix(), gateway::accept).address();
-        feedAddress = feed.listen(network).address();
+        feedAddress = feed.listen(network, (loop, registry) -> kalshi ? new MarketStream(context, loop, registry).handler() : new BinarySubscriber(registry)).address();
     }
 
     public Loop loop() {
@@ -308,7 +314,9 @@ public final class Venue {
         }
     }
 
-    private Matcher matcher() {
+    private void unasked(VenueChild child, EngineReport report) { gateway.unasked(child, report); }
+
+private Matcher matcher() {
         return engine.matcher();
     }
 

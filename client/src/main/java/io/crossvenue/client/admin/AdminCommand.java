@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
             RiskCommands.KillOn.class,
             RiskCommands.KillOff.class,
             RiskCommands.SetLimits.class,
-            OversightCommands.Settle.class,
+            OversightCommands.Settle.class, SettleLostCommand.class,
             OversightCommands.Resume.class,
             DeskPositionsCommand.class,
             ReconcileCommand.class,

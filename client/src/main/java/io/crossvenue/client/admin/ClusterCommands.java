@@ -41,7 +41,7 @@ final class ClusterCommands {
                             .section(
                                     "Unknown children",
                                     ofEachShard(health, "oldestUnknown"),
-                                    "child=childId trader contract venue size ageMs queries")
+                                    "child=childId trader contract venue size ageMs queries lastAnswer?")
                             .section(
                                     "Symbols that their venues do not know",
                                     ofEachShard(health, "unknownSymbols"),

@@ -30,7 +30,7 @@ public record Contract(
         String event,
         long closesAtMicros,
         List<Listing> confirmed) {
-    private static final int TITLE_LENGTH_MAX = 300;
+    public static final int TITLE_LENGTH_MAX = 300;
 
     public Contract {
         // Earlier releases stored fewer components.

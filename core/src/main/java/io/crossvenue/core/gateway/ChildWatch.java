@@ -71,7 +71,9 @@ final class ChildWatch extends Inquiry {
     /** Which of this leader's logons, counted from 1, last sent the child or saw it live. */
     int liveInLogon;
 
-    long proposedNs;
+    @Nullable LastAnswer lastAnswer;
+
+long proposedNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
@@ -109,6 +111,8 @@ final class ChildWatch extends Inquiry {
         bookedThrough = child.itemised() == filled ? filled : bookedThrough;
         acknowledged = child.state() != ChildState.PENDING;
         absent &= !acknowledged;
+if (acknowledged && lastAnswer != null && !lastAnswer.found()) { lastAnswer = null; // A report has overtaken it.
+}
         ended = child.state().ended();
     }
 

@@ -264,7 +264,12 @@ public final class Gateway {
         return watch == null ? -1 : watch.waitedNs(time.nowNs());
     }
 
-    public int asked(String childId) {
+    /** Null if the venue has answered this leader no query about the child. */
+public @Nullable LastAnswer lastAnswer(String childId) { ChildWatch watch = poller.watch(childId); return watch == null ? null : watch.lastAnswer; }
+
+public long ageNs(LastAnswer answer) { return time.nowNs() - answer.heldAtNs(); }
+
+public int asked(String childId) {
         ChildWatch watch = poller.watch(childId);
         return watch == null ? 0 : watch.asked;
     }
@@ -316,8 +321,8 @@ public final class Gateway {
     }
 
     /** For a child proposed now. */
-    public String fence() {
-        return Objects.requireNonNull(poller.session()).fence();
+    public String fence(String symbol, boolean rests) {
+        return Objects.requireNonNull(poller.session()).fence(symbol, rests);
     }
 
     /** Whether the venue cancels the desk's resting order when a new one reaches it. */

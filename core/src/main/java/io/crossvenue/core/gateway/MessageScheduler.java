@@ -385,7 +385,7 @@ final class MessageScheduler {
                 trickle.take();
             }
             takeMessage(costs.query());
-            queries.take(1);
+            queries.take(costs.reads());
             cancelsInARow = 0;
         }
         return room;

@@ -17,9 +17,10 @@ public interface VenueConnection {
 
     /**
      * Names whatever would let a later leader shut out a child that is sent now, such as an order group. It is committed
-     * with the child's intent, and comes back as {@link VenueOrder#fence} in every call about that child.
+     * with the child's intent, and comes back as {@link VenueOrder#fence} in every call about that child. An
+     * adapter closes the fence once a query has shown the child to be overdue, and then says so in {@link VenueReport.NotFound}.
      */
-    default String fence() {
+    default String fence(String symbol, boolean rests) {
         return "";
     }
 

@@ -16,6 +16,7 @@ import io.crossvenue.core.order.Terms;
  * @param expireMicros when the venue must end it, on that venue's clock; 0 for never. It is a multiple of {@link
  *     Guarantees#expiryStepMicros}, and may have passed by the time that it arrives. An immediate child has one
  *     only under {@link Guarantees#withImmediateExpiry}.
+ * @param madeMicros when the router made it, on the clock of {@code VenueAccess.clockMicros}. It bounds a search.
  */
 public record VenueOrder(
         String childId,
@@ -27,9 +28,9 @@ public record VenueOrder(
         long lastEntryMicros,
         boolean postOnly,
         String fence,
-        long expireMicros) {
+        long expireMicros, long madeMicros) {
 
-    /** One that has no expiry. */
+    /** One that has no expiry, and may be of any age. */
     public VenueOrder(
             String childId,
             String symbol,
@@ -40,7 +41,7 @@ public record VenueOrder(
             long lastEntryMicros,
             boolean postOnly,
             String fence) {
-        this(childId, symbol, side, price, sizeHundredths, immediate, lastEntryMicros, postOnly, fence, 0);
+        this(childId, symbol, side, price, sizeHundredths, immediate, lastEntryMicros, postOnly, fence, 0, 0);
     }
 
     public static VenueOrder of(Terms terms, Child child) {
@@ -57,6 +58,6 @@ public record VenueOrder(
                 intent.lastEntryMicros(),
                 terms.options().postOnly(),
                 intent.fence(),
-                intent.expireMicros());
+                intent.expireMicros(), child.createdAtMicros());
     }
 }

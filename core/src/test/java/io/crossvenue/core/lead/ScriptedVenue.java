@@ -72,7 +72,7 @@ final class ScriptedVenue {
                             }
 
                             @Override
-                            public String fence() {
+                            public String fence(String symbol, boolean rests) {
                                 return fence;
                             }
 

@@ -67,7 +67,7 @@ class TightLimitsTest {
 
     @Test
     void cancelsThatCostAFifthOfAnOrderLeaveFiveTimesAsFast() {
-        venue.costs = new MessageCosts(0.2, 0);
+        venue.costs = new MessageCosts(0.2, 0, 1);
         venue.drop();
         venue.logOn();
         book.forEach(shard::cancel);

@@ -34,7 +34,10 @@ final class VenueFacts {
     private final Deque<Long> messages = new ArrayDeque<>();
     private final Deque<Long> queries = new ArrayDeque<>();
     private final NavigableMap<Long, Long> statusLagsSince = new TreeMap<>();
-    private String finality = "";
+    /** It answers "not found" for an order that it has rejected, so nobody who missed the reject can tell that from a lost order. */
+boolean forgetsRejects;
+
+private String finality = "";
     private boolean exactExpiry;
     private boolean anyExpiry;
     private boolean fractional;
@@ -72,7 +75,8 @@ final class VenueFacts {
         long t = fields.whole("t", 0);
         finality = fields.oneOf("finality", List.of("ordered", "deadline", "none"));
         String expiry = fields.oneOf("expiry", List.of("none", "exact", "seconds"));
-        exactExpiry = expiry.equals("exact");
+        forgetsRejects = fields.flag("forgetsRejects");
+exactExpiry = expiry.equals("exact");
         anyExpiry = !expiry.equals("none");
         feedLagMicros = Math.max(feedLagMicros, fields.wholeOr("feedLagMicros", 0));
         long statusLag = fields.wholeOr("statusLagMicros", 0);

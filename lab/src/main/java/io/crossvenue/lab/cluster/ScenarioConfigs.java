@@ -1,5 +1,7 @@
 package io.crossvenue.lab.cluster;
 
+import io.crossvenue.venue.kalshi.DeskKey;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
@@ -92,7 +94,9 @@ record ScenarioConfigs(
             Scenario scenario, List<Map<String, Object>> routers, List<VenueConfig> venues, ClusterFolder folder)
             throws IOException {
         Map<String, Object> venueEntries = new LinkedHashMap<>();
-        venues.forEach(venue -> venueEntries.put(venue.name(), PublishedTerms.of(venue)));
+        for (VenueConfig venue : venues) { Path keyFile = folder.config("key-" + venue.name() + ".pem");
+if (venue.venue().protocol() == VenueSettings.Protocol.KALSHI) { Folders.writePrivately(keyFile, DeskKey.privatePem(venue)); }
+venueEntries.put(venue.name(), PublishedTerms.of(venue, keyFile)); }
         Map<String, Object> keys = new LinkedHashMap<>();
         keys.put("routers", routers);
         keys.put("shards", scenario.cluster().shards());

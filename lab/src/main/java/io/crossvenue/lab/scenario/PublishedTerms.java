@@ -1,5 +1,8 @@
 package io.crossvenue.lab.scenario;
 
+import java.util.Map;
+import java.nio.file.Path;
+import java.util.TreeMap;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.config.FeeEntry;
 import io.crossvenue.config.VenueEntry;
@@ -13,8 +16,8 @@ public final class PublishedTerms {
 
     private PublishedTerms() {}
 
-    public static VenueEntry of(VenueConfig config) {
-        VenueSettings venue = config.venue();
+    /** @param keyFile where the desk's key is, if the venue's protocol needs one */
+public static VenueEntry of(VenueConfig config, Path keyFile) { VenueSettings venue = config.venue(); boolean kalshi = venue.protocol() == VenueSettings.Protocol.KALSHI;
         return new VenueEntry(
                 config.fix(),
                 config.feed(),
@@ -25,10 +28,7 @@ public final class PublishedTerms {
                 whole(venue.queriesPerSec()),
                 config.tls() != null,
                 null,
-                JSON.convertValue(venue.selfTrade(), String.class),
-                null,
-                null,
-                null,
+                JSON.convertValue(venue.selfTrade(), String.class), kalshi ? "kalshi" : null, null, kalshi ? new TreeMap<>(Map.of("keyId", "desk", "keyFile", keyFile.toAbsolutePath().toString(), "userStream", config.fix().toString())) : null,
                 null,
                 null,
                 venue.sizeStep());

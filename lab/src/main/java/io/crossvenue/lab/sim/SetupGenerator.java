@@ -1,5 +1,7 @@
 package io.crossvenue.lab.sim;
 
+import java.util.Objects;
+import io.crossvenue.venue.config.VenueSettings;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
@@ -143,7 +145,9 @@ public final class SetupGenerator {
         perhaps(0.3, key + "selfTrade", "cancel-resting");
         perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
         perhaps(0.2, key + "listings.C0.tick", "'0.001'");
-        perhaps(0.2, key + "listings.C0.fee", "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
+        // Kalshi's feed states no fee, so there the desk has to be told.
+boolean publishesFees = Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.FIX;
+perhaps(publishesFees ? 0.2 : 0, key + "listings.C0.fee", "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
     }
 
     private Conditions conditions() {

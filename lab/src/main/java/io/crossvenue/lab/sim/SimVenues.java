@@ -1,5 +1,9 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.venue.kalshi.DeskKey;
+import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.SigningKey;
+import io.crossvenue.config.VenueEntry;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.desk.VenueTerms;
@@ -49,14 +53,14 @@ final class SimVenues {
             Address feed = new Address(machine, 2);
             VenueConfig config =
                     scenario.venueConfig(name, Scenario.PRICES_WAIT, orders, feed, new Address(machine, 3), RECORD);
-            VenueTerms terms = PublishedTerms.of(config).terms(name);
+            VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem")); VenueTerms terms = entry.terms(name);
             venues.put(
                     name,
                     new Running(
                             host,
                             new Venue(host, config),
                             new RouterSettings.VenueEndpoint(
-                                    terms, adapter, new VenueAddress(name, orders, feed, Map.of()), null)));
+                                    terms, entry.adapter() == null ? adapter : new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))), new VenueAddress(name, orders, feed, Objects.requireNonNullElse(entry.settings(), Map.of())), null)));
         });
     }
 

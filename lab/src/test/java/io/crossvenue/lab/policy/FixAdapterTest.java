@@ -39,7 +39,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The built-in adapter keeps the contract against a simulated venue, and faulty ones do not. */
 class FixAdapterTest extends AdapterContract {
-    private static final ObjectMapper JSON = new ObjectMapper();
+    
 
     @TempDir
     Path folder;
@@ -51,7 +51,7 @@ class FixAdapterTest extends AdapterContract {
 
     @Override
     protected TestVenue startVenue() {
-        return new Simulated(folder.resolve("alder.jsonl"), "seconds");
+        return simulated(folder.resolve("alder.jsonl"), "seconds");
     }
 
     @Test
@@ -221,7 +221,7 @@ class FixAdapterTest extends AdapterContract {
 
             @Override
             protected TestVenue startVenue() {
-                return new Simulated(record, expiry);
+                return simulated(record, expiry);
             }
         };
         contract.start();
@@ -276,86 +276,5 @@ class FixAdapterTest extends AdapterContract {
         });
     }
 
-    private static final class Simulated implements TestVenue {
-        private final RealHost host = new RealHost();
-        private final Path record;
-        private final Venue venue;
-
-        Simulated(Path record, String expiry) {
-            this.record = record;
-            Map<String, Object> keys = Map.of(
-                    "name",
-                    "alder",
-                    "fix",
-                    "127.0.0.1:0",
-                    "feed",
-                    "127.0.0.1:0",
-                    "record",
-                    record.toString(),
-                    "contracts",
-                    1,
-                    "venue",
-                    Map.of("expiry", expiry, "reduces", true));
-            venue = new Venue(host, JSON.convertValue(keys, VenueConfig.class));
-        }
-
-        @Override
-        public VenueAddress address() {
-            return new VenueAddress("alder", venue.fixAddress(), venue.feedAddress(), Map.of());
-        }
-
-        @Override
-        public String symbol() {
-            return "C0";
-        }
-
-        @Override
-        public void offer(long size) {
-            onLoop(() -> venue.setBook(
-                    "C0", new OtherOrders(List.of(), List.of(new OtherOrders.Order(new BigDecimal("0.50"), size)))));
-        }
-
-        @Override
-        public void dropConnections() {
-            onLoop(() -> {
-                venue.play(new VenueEvent.Cut(null));
-                venue.play(new VenueEvent.Undo());
-            });
-        }
-
-        @Override
-        public void loseAcknowledgements(boolean on) {
-            onLoop(() -> venue.setFaults(JSON.convertValue(Map.of("lostAck", on ? 1 : 0), Faults.class)));
-        }
-
-        @Override
-        public List<Order> ordersRead() {
-            onLoop(venue::flushRecord);
-            try {
-                return JSON.readerFor(JsonNode.class).<JsonNode>readValues(record.toFile()).readAll().stream()
-                        .filter(line -> line.path("event").asText().equals("order"))
-                        .map(line -> new Order(
-                                line.path("id").asText(),
-                                line.path("side").asText().equals("buy") ? Side.BUY : Side.SELL,
-                                new BigDecimal(line.path("price").asText())
-                                        .movePointRight(4)
-                                        .intValueExact(),
-                                line.path("size").asLong(),
-                                line.path("timeInForce").asText().equals("ioc")))
-                        .toList();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-
-        @Override
-        public void close() {
-            host.close();
-            venue.closeFiles();
-        }
-
-        private void onLoop(Runnable task) {
-            CompletableFuture.runAsync(task, venue.loop()).join();
-        }
-    }
+private static TestVenue simulated(Path record, String expiry) { return new ContractVenue(record, Map.of("expiry", expiry, "reduces", true)); }
 }

@@ -42,8 +42,8 @@ public final class GuardedOrders implements OrderSession {
     }
 
     @Override
-    public String fence() {
-        return guard.ask(() -> session().fence(), "");
+    public String fence(String symbol, boolean rests) {
+        return guard.ask(() -> session().fence(symbol, rests), "");
     }
 
     @Override

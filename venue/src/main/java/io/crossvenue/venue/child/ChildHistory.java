@@ -78,7 +78,7 @@ public final class ChildHistory {
         return enteredMicros;
     }
 
-    long endedMicros() {
+    public long endedMicros() {
         return endedMicros;
     }
 

@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param password what a logon must give; absent for none
  * @param expiry what it makes of an order's own expiry
  * @param reduces whether an order can be made smaller and keep its place
+ * @param protocol what it speaks. Kalshi's brings that venue's rules with it, in place of the settings that would break them.
+ * @param publicKey the PEM of the key that signs requests in Kalshi's protocol; absent for the one that follows from the seed
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record VenueSettings(
@@ -51,7 +53,7 @@ public record VenueSettings(
         BigDecimal cash,
 
         @Nullable Integer sessions,
-        @Nullable String password) {
+        @Nullable String password, Protocol protocol, @Nullable String publicKey) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -66,7 +68,12 @@ public record VenueSettings(
         Checks.require(
                 sizeStep.compareTo(BigDecimal.ONE) == 0 || sizeStep.compareTo(new BigDecimal("0.01")) == 0,
                 "sizeStep must be 1 or 0.01, not " + sizeStep);
-        Checks.cash(cash);
+        protocol = Objects.requireNonNullElse(protocol, Protocol.FIX);
+if (protocol == Protocol.KALSHI) {
+finality = Finality.NONE; sizeStep = new BigDecimal("0.01");
+fee = new Fee(fee.taker(), fee.maker(), new BigDecimal("0.0001"), Fee.Rounding.CASH);
+selfTrade = SelfTrade.CANCEL_NEW; expiry = Expiry.SECONDS; reduces = false; cancelOnDisconnect = false; }
+Checks.cash(cash);
         Checks.password(password);
         Checks.within("sessions", sessions, 1, 1000);
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
@@ -114,7 +121,7 @@ public record VenueSettings(
                 BigDecimal.ONE,
                 null,
                 null,
-                null);
+                null, Protocol.FIX, null);
     }
 
     /** The size step, in hundredths of a contract. */
@@ -146,10 +153,14 @@ public record VenueSettings(
                 sizeStep,
                 cash,
                 sessions,
-                change.password() == null ? password : change.password());
+                change.password() == null ? password : change.password(), protocol, publicKey);
     }
 
-    /** When the venue's "not found" is final. */
+    /** What the venue speaks to the desk. */
+public enum Protocol { @JsonProperty("fix") FIX,
+ @JsonProperty("kalshi") KALSHI }
+
+/** When the venue's "not found" is final. */
     public enum Finality {
         @JsonProperty("ordered")
         ORDERED,

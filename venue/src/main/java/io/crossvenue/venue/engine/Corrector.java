@@ -1,5 +1,6 @@
 package io.crossvenue.venue.engine;
 
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
@@ -56,8 +57,9 @@ final class Corrector {
         log = earlier;
     }
 
-    void filled(VenueChild child, VenueFill fill) {
-        if (strikes(Fault.BUST)) {
+    void filled(VenueChild child, VenueFill fill) { if (context.settings().protocol() == VenueSettings.Protocol.KALSHI) { return; // It has no message for a correction.
+}
+if (strikes(Fault.BUST)) {
             later(child, fill, null);
         } else if (strikes(Fault.PRICE_CORRECTION)) {
             improve(child, fill);

@@ -97,7 +97,9 @@ public final class Engine {
         return cancelledByHand;
     }
 
-    public int openCount() {
+    public boolean rests(VenueChild child) { return child.equals(open.get(child.id())); }
+
+public int openCount() {
         return open.size();
     }
 

@@ -43,7 +43,7 @@ final class Changes {
         return (int) (packed[2 * change] >>> 32);
     }
 
-    void write(int change, FeedSender to, int key) {
+    void write(int change, Subscriber to, int key) {
         int priceAndSide = (int) packed[2 * change];
         if (priceAndSide >> 1 == CLOSE) {
             to.reset(key, Trading.CLOSED);

@@ -1,5 +1,8 @@
 package io.crossvenue.venue.feed;
 
+import java.util.function.BiFunction;
+import io.crossvenue.platform.Connection;
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.venue.book.BookSide;
@@ -68,8 +71,8 @@ public final class Feed implements BookSide.Watcher {
         return phantoms;
     }
 
-    public Network.Listener listen(Network network) {
-        return network.listen(serverLoop, context.config().feed(), () -> new Subscriber(server));
+    public Network.Listener listen(Network network, BiFunction<Loop, Subscriber.Registry, Connection.Handler> subscribers) {
+        return network.listen(serverLoop, context.config().feed(), () -> subscribers.apply(serverLoop, server));
     }
 
     /** What the books held before this is not counted as updates. */
@@ -108,7 +111,9 @@ public final class Feed implements BookSide.Watcher {
         sealSoon();
     }
 
-    public void termsChanged(int contract, ListedTerms terms) {
+    public @Nullable Integer payout(int contract) { return payouts.get(contract); }
+
+public void termsChanged(int contract, ListedTerms terms) {
         seal(List.of(), false, Map.of(contract, terms));
     }
 

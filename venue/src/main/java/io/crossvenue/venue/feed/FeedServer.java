@@ -1,5 +1,8 @@
 package io.crossvenue.venue.feed;
 
+import org.agrona.collections.IntHashSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,13 +11,15 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the engine's batches to subscribers, on a loop of its own so that they never delay an order. */
-final class FeedServer {
+final class FeedServer implements Subscriber.Registry {
     private static final int SUBSCRIBERS_MAX = 1024;
 
     private final Feed feed;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final @Nullable Route[] routes;
-    private final int subscribersMax;
+    private final Map<Subscriber, IntHashSet> contracts = new IdentityHashMap<>();
+private final List<Subscriber> skipping = new ArrayList<>();
+private final int subscribersMax;
     private boolean frozen;
 
     FeedServer(Feed feed, int contracts, @Nullable Integer sessions) {
@@ -23,21 +28,24 @@ final class FeedServer {
         routes = new Route[contracts];
     }
 
-    void joined(Subscriber subscriber) {
-        subscribers.add(subscriber);
+    @Override
+public void joined(Subscriber subscriber) {
+        subscribers.add(subscriber); contracts.put(subscriber, new IntHashSet());
         subscriber.mute(frozen);
         if (subscribers.size() > subscribersMax) {
             subscriber.close("too many subscribers");
         }
     }
 
-    void subscribed(Subscriber subscriber, int key, String symbol) {
+    @Override
+public void subscribed(Subscriber subscriber, int key, String symbol) {
         feed.requestSnapshot(subscriber, key, symbol);
     }
 
-    void left(Subscriber subscriber) {
+    @Override
+public void left(Subscriber subscriber) {
         subscribers.remove(subscriber);
-        subscriber.contracts.forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
+        skipping.remove(subscriber); Objects.requireNonNullElseGet(contracts.remove(subscriber), IntHashSet::new).forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
     }
 
     void freeze(boolean now) {
@@ -46,7 +54,7 @@ final class FeedServer {
     }
 
     void skipNextChanges() {
-        subscribers.forEach(subscriber -> subscriber.skipsNextChanges = true);
+        skipping.clear(); skipping.addAll(subscribers);
     }
 
     void publish(FeedBatch batch) {
@@ -64,8 +72,7 @@ final class FeedServer {
         batch.snapshots().forEach(this::publish);
         for (Subscriber subscriber : subscribers) {
             subscriber.halted(batch.halted());
-            if (subscriber.skipsNextChanges && subscriber.hasEntries()) {
-                subscriber.skipsNextChanges = false;
+            if (subscriber.hasEntries() && skipping.remove(subscriber)) {
                 subscriber.mute(true);
                 subscriber.endBatch(batch.venueMicros());
                 subscriber.mute(frozen);
@@ -89,7 +96,7 @@ final class FeedServer {
         }
         if (snapshot.trading() != Trading.UNLISTED) { // A closed contract may yet be resolved.
             int contract = snapshot.contract();
-            if (!subscriber.contracts.add(contract)) {
+            if (!Objects.requireNonNull(contracts.get(subscriber)).add(contract)) {
                 unroute(contract, route -> route.subscriber.equals(subscriber) && route.key == snapshot.key());
             }
             routes[contract] = new Route(subscriber, snapshot.key(), routes[contract]);

@@ -1,30 +1,36 @@
 package io.crossvenue.venue.feed;
 
-import io.crossvenue.venuefix.feed.FeedSender;
-import org.agrona.collections.IntHashSet;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.Trading;
+/** One feed connection in any protocol, on the feed's loop. It is given entries, and then the end of their batch. */
+public interface Subscriber {
+void reset(int key, Trading trading);
 
-/** One feed connection, on the feed's loop. */
-final class Subscriber extends FeedSender {
-    final IntHashSet contracts = new IntHashSet();
-    boolean skipsNextChanges;
-    private final FeedServer server;
+void level(int key, boolean bid, int price, long size);
 
-    Subscriber(FeedServer server) {
-        this.server = server;
-    }
+void resolved(int key, int payout);
 
-    @Override
-    protected void connected() {
-        server.joined(this);
-    }
+void terms(int key, ListedTerms terms);
 
-    @Override
-    protected void subscribed(int key, String symbol) {
-        server.subscribed(this, key, symbol);
-    }
+void halted(boolean now);
 
-    @Override
-    protected void ended(String why) {
-        server.left(this);
-    }
+boolean hasEntries();
+
+void endBatch(long venueMicros);
+
+/** While muted nothing is sent, and entries are lost. */
+void mute(boolean now);
+
+boolean isOpen();
+
+void close(String why);
+
+/** What a subscriber tells the feed. */
+interface Registry {
+void joined(Subscriber subscriber);
+
+void subscribed(Subscriber subscriber, int key, String symbol);
+
+void left(Subscriber subscriber);
+}
 }

@@ -5,12 +5,12 @@ import io.crossvenue.venue.runtime.VenueBranch;
 import org.jspecify.annotations.Nullable;
 
 /** The token buckets that all of the desk's sessions share. Each holds one second's worth. */
-final class MessageLimits {
+public final class MessageLimits {
     private final Context context;
     private final Bucket messages = new Bucket();
     private final Bucket queries = new Bucket();
 
-    MessageLimits(Context context) {
+    public MessageLimits(Context context) {
         this.context = context;
     }
 
@@ -27,7 +27,17 @@ final class MessageLimits {
         return true;
     }
 
-    private static final class Bucket {
+    /** For a venue whose reads have a budget of their own. A new order costs 1. */
+public boolean admitWrite(double cost) { return spend(messages, context.settings().messagesPerSec(), cost); }
+
+public boolean admitRead() { Double own = context.settings().queriesPerSec(); return spend(queries, own == null ? context.settings().messagesPerSec() : own, 1); }
+
+private boolean spend(Bucket bucket, @Nullable Double perSec, double cost) {
+boolean room = bucket.hasToken(context.loop().nowNs(), perSec) || bucket.tokens >= cost;
+if (room) { bucket.tokens -= cost; } else { context.host().count(VenueBranch.RATE_LIMITED); }
+return room; }
+
+private static final class Bucket {
         double tokens = Double.POSITIVE_INFINITY;
         long filledNs;
 

@@ -1,5 +1,6 @@
 package io.crossvenue.venue.gateway;
 
+import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.engine.Engine;
@@ -12,70 +13,62 @@ import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
-/** The venue's order connections, and the events that strike all of them. */
-public final class OrderGateway {
+/** The venue's FIX connections. */
+public final class OrderGateway implements OrderPort {
     private static final int CONNECTIONS_MAX = 1024;
     private static final int RESEND_MESSAGES = 1000;
 
     final Sessions sessions;
     final RequestPath requests;
-    final Recorder recorder;
+    final Recorder recorder; final EngineDoor door; private final ReplyPath replies;
     private final Context context;
     private final Engine engine;
     private final Set<OrderLink> links = new LinkedHashSet<>();
-    /** Only what had been read before the stall began. */
-    private final Deque<Runnable> held = new ArrayDeque<>();
+    
 
     private long lastNumber = VenueChild.NO_CONNECTION;
-    private boolean stalled;
+    
 
-    public OrderGateway(Context context, Sessions sessions, Engine engine, Recorder recorder, ReplyPath replies) {
+    public OrderGateway(Context context, Engine engine, Recorder recorder) {
         this.context = context;
-        this.sessions = sessions;
+        sessions = new Sessions(context); replies = new ReplyPath(context, sessions, new ReplyFaults(context, recorder)); door = new EngineDoor(context, engine);
         this.engine = engine;
         this.recorder = recorder;
         requests = new RequestPath(context, this, engine, new StatusStore(context, engine, recorder), replies);
     }
 
-    public Connection.Handler accept() {
+    @Override
+public Connection.Handler accept() {
         return new OrderLink(context, this, ++lastNumber).fix;
     }
 
-    public int connectionCount() {
+    @Override
+public int connectionCount() {
         return links.size();
     }
 
-    public void dropConnections() {
+    @Override
+public void dropConnections() {
         links.forEach(link -> link.fix.close("the venue is cut off"));
     }
 
-    public void requestResend() {
+    @Override
+public void requestResend() {
         links.forEach(link -> link.requestResend(RESEND_MESSAGES));
     }
 
-    public void stall(boolean now) {
-        if (stalled != now) {
-            stalled = now;
-            links.forEach(link -> link.fix.pauseReading(now));
-            while (!held.isEmpty()) {
-                held.remove().run();
-            }
-        }
-    }
+    @Override
+public void stall(boolean now) {
+        if (door.stalled() != now) { links.forEach(link -> link.fix.pauseReading(now)); door.stall(now); } }
 
-    void unlessStalled(Runnable task) {
-        if (stalled) {
-            held.add(task);
-        } else {
-            task.run();
-        }
-    }
+@Override
+public void unasked(VenueChild child, EngineReport report) { replies.unasked(child, report); }
 
     void opened(OrderLink link) {
         links.add(link);
         if (links.size() > CONNECTIONS_MAX) {
             link.fix.close("too many connections");
-        } else if (stalled) {
+        } else if (door.stalled()) {
             link.fix.pauseReading(true);
         }
     }

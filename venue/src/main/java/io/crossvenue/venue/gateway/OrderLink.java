@@ -116,7 +116,7 @@ final class OrderLink implements FixConnection.Listener {
 
     /** What has been read goes on to the engine even if the connection closes meanwhile. */
     private void toEngine(DeskSession from, Runnable task) {
-        travel(from.inbound, 0, () -> gateway.unlessStalled(task));
+        travel(from.inbound, 0, () -> gateway.door.unlessStalled(task));
     }
 
     private void travel(DelayLine delayLine, long lagNs, Runnable arrival) {

@@ -9,24 +9,24 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What happens to a reply between the engine and a connection: it may be late, lost or repeated. */
-public final class ReplyPath {
+final class ReplyPath {
     private final Context context;
     private final Sessions sessions;
-    private final Recorder recorder;
+    private final ReplyFaults faults;
 
-    public ReplyPath(Context context, Sessions sessions, Recorder recorder) {
-        this.recorder = recorder;
+    ReplyPath(Context context, Sessions sessions, ReplyFaults faults) {
+        this.faults = faults;
         this.context = context;
         this.sessions = sessions;
     }
 
     /** A report that no request asked for goes to the current connection of the child's session. */
-    public void unasked(VenueChild child, EngineReport report) {
-        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, child.id(), () -> report(null, child.session(), report));
+    void unasked(VenueChild child, EngineReport report) {
+        faults.unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, child.id(), () -> report(null, child.session(), report));
     }
 
     void toArrival(OrderLink asker, VenueChild child, List<EngineReport> reports) {
-        unlessLost(
+        faults.unlessLost(
                 Fault.LOST_ACK,
                 Fault.LATE_ACK,
                 child.id(),
@@ -34,24 +34,15 @@ public final class ReplyPath {
     }
 
     void toCancel(OrderLink asker, String session, EngineReport report) {
-        unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, report.reply().id(), () -> report(asker, session, report));
+        faults.unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, report.reply().id(), () -> report(asker, session, report));
     }
 
     /** An answer dies with the connection that asked. */
     void toQuery(OrderLink asker, List<EngineReport> pages) {
-        unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::answer));
+        faults.unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::answer));
     }
 
-    private void unlessLost(Fault lost, Fault late, String id, Runnable delivery) {
-        if (context.strikes(lost)) {
-            recorder.withheld(id);
-        } else if (context.strikes(late)) {
-            recorder.withheld(id);
-            context.late(delivery);
-        } else {
-            delivery.run();
-        }
-    }
+    
 
     private void report(@Nullable OrderLink asker, String session, EngineReport report) {
         send(asker, session, report);

@@ -11,7 +11,7 @@ import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Request;
 import java.util.List;
 
-/** What happens to a request between the socket and the engine: message limits, and the faults of orders. */
+/** Takes each FIX request through the message limits to the part of the venue that answers it. */
 final class RequestPath {
     private final Context context;
     private final OrderGateway gateway;
@@ -64,34 +64,8 @@ final class RequestPath {
     }
 
     private void arrive(OrderLink link, VenueChild child) {
-        if (!limits.admit(false)) {
-            replies.toArrival(link, child, List.of(engine.reject(child, Reason.RATE_LIMIT)));
-        } else if (context.strikes(Fault.LOST_ORDER)) {
-            engine.lose(child);
-        } else if (!context.ordered() && context.strikes(Fault.LATE_ORDER)) {
-            context.late(() -> gateway.unlessStalled(() -> reachEngine(link, child)));
-        } else {
-            reachEngine(link, child);
-        }
-    }
+gateway.door.arrive(child, limits.admit(false), new EngineDoor.Sender() {
+@Override public void hear(List<EngineReport> reports) { replies.toArrival(link, child, reports); }
 
-    private void reachEngine(OrderLink link, VenueChild child) {
-        if (context.strikes(Fault.REJECT)) {
-            replies.toArrival(link, child, List.of(engine.reject(child, Reason.REFUSED)));
-        } else if (!context.strikes(Fault.VAGUE_REJECT)) {
-            replies.toArrival(link, child, enter(child));
-        } else if (context.uniform() < 0.5) {
-            replies.toArrival(link, child, List.of(engine.reject(child, Reason.UNAVAILABLE)));
-        } else {
-            EngineReport vague = engine.report(child, Reply.State.REJECTED, null, Reason.UNAVAILABLE);
-            List<EngineReport> truth = enter(child);
-            replies.toArrival(link, child, List.of(vague));
-            context.late(() -> replies.toArrival(link, child, truth));
-        }
-        gateway.cancelIfDisconnected(link);
-    }
-
-    private List<EngineReport> enter(VenueChild child) {
-        return engine.enter(child, context.strikes(Fault.PARTIAL_FILL) ? context.uniform() : 1);
-    }
+@Override public void entered() { gateway.cancelIfDisconnected(link); } }); }
 }

@@ -358,7 +358,7 @@ public final class Routing implements Decisions.Decider {
                             rests,
                             end.lastEntryMicros(),
                             tick,
-                            gateway.fence(),
+                            gateway.fence(book.listing().symbol(), rests),
                             end.expireMicros(),
                             false,
                             0,

@@ -1,0 +1,2 @@
+/** Kalshi's markets and their books. */
+package io.crossvenue.venuekalshi.markets;

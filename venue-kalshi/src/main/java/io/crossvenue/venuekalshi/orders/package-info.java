@@ -1,0 +1,2 @@
+/** One shard's order session at Kalshi. */
+package io.crossvenue.venuekalshi.orders;
