@@ -105,7 +105,8 @@ public record VenueEntry(
         VenueAddress address =
                 new VenueAddress(name, orders, feed, settings == null ? Map.of() : Map.copyOf(settings), password);
         loaded.check(address);
-        VenueTerms terms = terms(name); loaded.check(terms);
+        VenueTerms terms = terms(name);
+        loaded.check(terms);
         loaded.guarantees().require(terms.finality());
         Refusal.require(
                 terms.sizeStep() % loaded.sizeStepHundredths() == 0,

@@ -53,7 +53,8 @@ class ArchitectureTest {
             entry("replication", "platform"),
             entry("fix", "platform"),
             entry("adapter", "core platform"),
-            entry("venuefix", "core platform fix adapter"), entry("venuekalshi", "core platform adapter"),
+            entry("venuefix", "core platform fix adapter"),
+            entry("venuekalshi", "core platform adapter"),
             entry("router", "core platform replication adapter"),
             entry("config", "core platform replication adapter router"),
             entry("api", "core platform replication fix router config"),
@@ -154,7 +155,8 @@ class ArchitectureTest {
                 .that()
                 .resideInAnyPackage(
                         in("fix"),
-                        in("venuefix"), in("venuekalshi"),
+                        in("venuefix"),
+                        in("venuekalshi"),
                         in("replication"),
                         in("venue"),
                         in("router"),

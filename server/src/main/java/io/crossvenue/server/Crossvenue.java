@@ -42,7 +42,8 @@ public final class Crossvenue implements Supplier<CommandLine> {
     private static final int BAD_INPUT = 2;
 
     private static final List<Class<?>> COMMANDS = List.of(
-            InitCommand.class, MarketsCommand.class,
+            InitCommand.class,
+            MarketsCommand.class,
             RouterCommand.class,
             MarketCommands.Search.class,
             MarketCommands.Book.class,

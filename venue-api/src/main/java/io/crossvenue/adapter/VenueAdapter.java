@@ -1,9 +1,9 @@
 package io.crossvenue.adapter;
 
-import java.util.Map;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.Loop;
+import java.util.Map;
 
 /**
  * Speaks to one kind of venue. A router finds adapters with {@link java.util.ServiceLoader}, and makes one instance for
@@ -40,8 +40,8 @@ public interface VenueAdapter {
      */
     void check(VenueAddress venue);
 
-/** The same for the terms in the configuration, if some could never be true of its venue. */
-default void check(VenueTerms terms) {}
+    /** The same for the terms in the configuration, if some could never be true of its venue. */
+    default void check(VenueTerms terms) {}
 
     /** Begins to log on as one shard's leader. Each shard's orders must be apart from the other shards' at the venue. */
     OrderSession openOrders(VenueAccess venue, int shard, OrderSession.Listener listener);
@@ -49,6 +49,8 @@ default void check(VenueTerms terms) {}
     /** Begins to read books. Every replica does, so this must not disturb an order session. */
     FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener);
 
-/** Begins to list the venue's open markets, for {@code crossvenue markets}. The filters are the operator's, and mean what the adapter says. */
-default void listMarkets(VenueAccess venue, Map<String, String> filters, MarketList list) { venue.loop().execute(() -> list.failed("the adapter '" + name() + "' cannot list markets")); }
+    /** Begins to list the venue's open markets, for {@code crossvenue markets}. The filters are the operator's, and mean what the adapter says. */
+    default void listMarkets(VenueAccess venue, Map<String, String> filters, MarketList list) {
+        venue.loop().execute(() -> list.failed("the adapter '" + name() + "' cannot list markets"));
+    }
 }

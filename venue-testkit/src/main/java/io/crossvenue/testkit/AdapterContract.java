@@ -401,7 +401,9 @@ public abstract class AdapterContract {
                 order.immediate(),
                 logon.venueMicros + MINUTE_MICROS,
                 postOnly,
-                call(() -> logon.session.fence(venue.symbol(), !order.immediate())), expireMicros, access.clockMicros().getAsLong());
+                call(() -> logon.session.fence(venue.symbol(), !order.immediate())),
+                expireMicros,
+                access.clockMicros().getAsLong());
     }
 
     private Logon placeUnacknowledged(String id) throws InterruptedException {

@@ -1,12 +1,5 @@
 package io.crossvenue.venue;
 
-import io.crossvenue.venue.kalshi.AccountOrders;
-import io.crossvenue.venue.feed.BinarySubscriber;
-import io.crossvenue.venue.engine.EngineReport;
-import io.crossvenue.venue.kalshi.KalshiPort;
-import io.crossvenue.venue.kalshi.MarketStream;
-import io.crossvenue.venue.gateway.OrderPort;
-import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
@@ -22,10 +15,16 @@ import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.engine.Engine;
+import io.crossvenue.venue.engine.EngineReport;
+import io.crossvenue.venue.feed.BinarySubscriber;
 import io.crossvenue.venue.feed.Feed;
 import io.crossvenue.venue.gateway.OrderGateway;
-import io.crossvenue.venue.gateway.Sessions;
+import io.crossvenue.venue.gateway.OrderPort;
+import io.crossvenue.venue.kalshi.AccountOrders;
+import io.crossvenue.venue.kalshi.KalshiPort;
+import io.crossvenue.venue.kalshi.MarketStream;
 import io.crossvenue.venue.market.FairPrices;
 import io.crossvenue.venue.market.GivenBooks;
 import io.crossvenue.venue.market.Makers;
@@ -74,8 +73,10 @@ public final class Venue {
         Path record = config.record();
         Disk.File file = host.disk().open(record);
         finished = new FinishedChildren(host.disk(), record.resolveSibling(record.getFileName() + ".index"));
-        boolean kalshi = config.venue().protocol() == VenueSettings.Protocol.KALSHI; AccountOrders orders = new AccountOrders(context);
-RecordReplay earlier = new RecordReplay(context, file, finished, account, kalshi ? orders : new RecordReplay.Witness() {});
+        boolean kalshi = config.venue().protocol() == VenueSettings.Protocol.KALSHI;
+        AccountOrders orders = new AccountOrders(context);
+        RecordReplay earlier =
+                new RecordReplay(context, file, finished, account, kalshi ? orders : new RecordReplay.Witness() {});
         recorder = new Recorder(loop(), config.name(), file);
 
         FairPrices fair = new FairPrices(config.seed(), config.contracts(), config.venueCount(), config.market());
@@ -83,9 +84,11 @@ RecordReplay earlier = new RecordReplay(context, file, finished, account, kalshi
         standingPrices = new StandingPrices(context, feed.books(), recorder);
         feed.books().alsoTell(standingPrices);
         makers = new Makers(context, feed.books(), fair, this::matcher);
-        
+
         engine = new Engine(context, feed.books(), makers, recorder, finished, account, this::unasked);
-        gateway = kalshi ? new KalshiPort(context, engine, recorder, account, feed, orders) : new OrderGateway(context, engine, recorder);
+        gateway = kalshi
+                ? new KalshiPort(context, engine, recorder, account, feed, orders)
+                : new OrderGateway(context, engine, recorder);
         market = new MarketDriver(context, fair, makers, matcher(), feed);
         givenBooks = new GivenBooks(context, feed.books(), makers, matcher());
 
@@ -100,7 +103,12 @@ RecordReplay earlier = new RecordReplay(context, file, finished, account, kalshi
         loop().execute(() -> start(earlier));
         Network network = host.network(config.tls());
         fixAddress = network.listen(loop(), config.fix(), gateway::accept).address();
-        feedAddress = feed.listen(network, (loop, registry) -> kalshi ? new MarketStream(context, loop, registry).handler() : new BinarySubscriber(registry)).address();
+        feedAddress = feed.listen(
+                        network,
+                        (loop, registry) -> kalshi
+                                ? new MarketStream(context, loop, registry).handler()
+                                : new BinarySubscriber(registry))
+                .address();
     }
 
     public Loop loop() {
@@ -314,9 +322,11 @@ RecordReplay earlier = new RecordReplay(context, file, finished, account, kalshi
         }
     }
 
-    private void unasked(VenueChild child, EngineReport report) { gateway.unasked(child, report); }
+    private void unasked(VenueChild child, EngineReport report) {
+        gateway.unasked(child, report);
+    }
 
-private Matcher matcher() {
+    private Matcher matcher() {
         return engine.matcher();
     }
 

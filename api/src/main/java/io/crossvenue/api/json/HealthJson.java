@@ -82,7 +82,9 @@ public final class HealthJson {
                 .size("size", child.size())
                 .number("ageMs", child.ageMillis())
                 .number("queries", child.queries());
-if (child.lastAnswer() != null) { out.word("lastAnswer", child.lastAnswer()).number("answerAgeMs", child.answerAgeMillis()); }
+        if (child.lastAnswer() != null) {
+            out.word("lastAnswer", child.lastAnswer()).number("answerAgeMs", child.answerAgeMillis());
+        }
     }
 
     private static void listing(JsonOut out, ListingState listing) {

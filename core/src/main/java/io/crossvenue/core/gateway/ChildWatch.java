@@ -71,9 +71,10 @@ final class ChildWatch extends Inquiry {
     /** Which of this leader's logons, counted from 1, last sent the child or saw it live. */
     int liveInLogon;
 
-    @Nullable LastAnswer lastAnswer;
+    @Nullable
+    LastAnswer lastAnswer;
 
-long proposedNs;
+    long proposedNs;
     long writtenNs = NEVER;
     long cancelSentNs = NEVER;
     long waitingSinceNs = NEVER;
@@ -111,8 +112,9 @@ long proposedNs;
         bookedThrough = child.itemised() == filled ? filled : bookedThrough;
         acknowledged = child.state() != ChildState.PENDING;
         absent &= !acknowledged;
-if (acknowledged && lastAnswer != null && !lastAnswer.found()) { lastAnswer = null; // A report has overtaken it.
-}
+        if (acknowledged && lastAnswer != null && !lastAnswer.found()) {
+            lastAnswer = null; // A report has overtaken it.
+        }
         ended = child.state().ended();
     }
 

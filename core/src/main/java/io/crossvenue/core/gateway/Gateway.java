@@ -265,11 +265,16 @@ public final class Gateway {
     }
 
     /** Null if the venue has answered this leader no query about the child. */
-public @Nullable LastAnswer lastAnswer(String childId) { ChildWatch watch = poller.watch(childId); return watch == null ? null : watch.lastAnswer; }
+    public @Nullable LastAnswer lastAnswer(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        return watch == null ? null : watch.lastAnswer;
+    }
 
-public long ageNs(LastAnswer answer) { return time.nowNs() - answer.heldAtNs(); }
+    public long ageNs(LastAnswer answer) {
+        return time.nowNs() - answer.heldAtNs();
+    }
 
-public int asked(String childId) {
+    public int asked(String childId) {
         ChildWatch watch = poller.watch(childId);
         return watch == null ? 0 : watch.asked;
     }

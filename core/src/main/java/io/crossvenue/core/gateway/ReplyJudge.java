@@ -82,8 +82,13 @@ final class ReplyJudge {
                     report.atMicros(),
                     report.asOfMicros(),
                     report.executions().size());
-            if (watch != null) { note(watch, report.state().ended() ? LastAnswer.Said.ENDED : LastAnswer.Said.LIVE, report.atMicros() - report.asOfMicros()); }
-if (watch != null && report.state() == ChildState.WORKING) {
+            if (watch != null) {
+                note(
+                        watch,
+                        report.state().ended() ? LastAnswer.Said.ENDED : LastAnswer.Said.LIVE,
+                        report.atMicros() - report.asOfMicros());
+            }
+            if (watch != null && report.state() == ChildState.WORKING) {
                 poller.seenLive(watch, report.asOfMicros());
             }
         } else {
@@ -145,7 +150,12 @@ if (watch != null && report.state() == ChildState.WORKING) {
     private void notFound(ChildWatch watch, VenueReport.NotFound answer) {
         answered(watch, answer.queryId(), answer.atMicros(), answer.asOfMicros(), 0);
         boolean ours = watch.covers(answer.queryId());
-if (!watch.acknowledged) { note(watch, answer.fenced() ? LastAnswer.Said.SHUT_OUT : LastAnswer.Said.NOT_FOUND, answer.atMicros() - answer.asOfMicros()); }
+        if (!watch.acknowledged) {
+            note(
+                    watch,
+                    answer.fenced() ? LastAnswer.Said.SHUT_OUT : LastAnswer.Said.NOT_FOUND,
+                    answer.atMicros() - answer.asOfMicros());
+        }
         if (!watch.acknowledged && watch.askedFirst(answer.queryId())) {
             // A venue may drop a late child without a word, and then only this answer shows how slow it is.
             poller.timing.childsTrip.observe(watch.firstQueryNs, time.nowNs());
@@ -165,9 +175,11 @@ if (!watch.acknowledged) { note(watch, answer.fenced() ? LastAnswer.Said.SHUT_OU
         }
     }
 
-    private void note(ChildWatch watch, LastAnswer.Said said, long lagMicros) { watch.lastAnswer = new LastAnswer(said, time.nowNs() - Math.max(0, lagMicros) * 1_000); }
+    private void note(ChildWatch watch, LastAnswer.Said said, long lagMicros) {
+        watch.lastAnswer = new LastAnswer(said, time.nowNs() - Math.max(0, lagMicros) * 1_000);
+    }
 
-private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
+    private void unclear(@Nullable ChildWatch watch, VenueReport.Unclear reply) {
         trouble(reply.trouble(), reply.about() == About.QUERY, reply.atMicros());
         if (reply.about() != About.QUERY) {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);

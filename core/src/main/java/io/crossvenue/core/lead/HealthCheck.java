@@ -1,9 +1,9 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.gateway.LastAnswer;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.gateway.LastAnswer;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Child;
@@ -77,14 +77,16 @@ public final class HealthCheck {
         // A child never heard of has been unknown since before this leader, too.
         long sinceMillis = child.state() == ChildState.PENDING ? (wallMicros - child.createdAtMicros()) / 1_000 : 0;
         LastAnswer last = gateway.lastAnswer(childId);
-return new ShardHealth.UnknownChild(
+        return new ShardHealth.UnknownChild(
                 childId,
                 order.key().trader(),
                 order.key().contract(),
                 child.venue(),
                 child.atRisk(),
                 Math.max(sinceMillis, gateway.waitedNs(childId) / Time.MILLIS),
-                gateway.asked(childId), last == null ? null : last.said(), last == null ? 0 : gateway.ageNs(last) / Time.MILLIS);
+                gateway.asked(childId),
+                last == null ? null : last.said(),
+                last == null ? 0 : gateway.ageNs(last) / Time.MILLIS);
     }
 
     private static ShardHealth.Venue venue(Ledger committed, Leader leader, Market market, String name) {

@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.gateway.LastAnswer;
 import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.gateway.LastAnswer;
 import io.crossvenue.core.gateway.VenueAlarms;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.plan.ListingState;
@@ -66,5 +66,13 @@ public record ShardHealth(
 
     /** A child whose size is held until its venue answers. */
     public record UnknownChild(
-            String childId, String trader, String contract, String venue, long size, long ageMillis, int queries, LastAnswer.@Nullable Said lastAnswer, long answerAgeMillis) {}
+            String childId,
+            String trader,
+            String contract,
+            String venue,
+            long size,
+            long ageMillis,
+            int queries,
+            LastAnswer.@Nullable Said lastAnswer,
+            long answerAgeMillis) {}
 }

@@ -28,7 +28,8 @@ public record VenueOrder(
         long lastEntryMicros,
         boolean postOnly,
         String fence,
-        long expireMicros, long madeMicros) {
+        long expireMicros,
+        long madeMicros) {
 
     /** One that has no expiry, and may be of any age. */
     public VenueOrder(
@@ -58,6 +59,7 @@ public record VenueOrder(
                 intent.lastEntryMicros(),
                 terms.options().postOnly(),
                 intent.fence(),
-                intent.expireMicros(), child.createdAtMicros());
+                intent.expireMicros(),
+                child.createdAtMicros());
     }
 }

@@ -66,13 +66,17 @@ public sealed interface VenueReport {
     record Reduced(String childId, long atMicros, long size) implements VenueReport {}
 
     /**
- * An answer that the venue did not have the child.
- *
- * @param fenced the venue had confirmed, before this query, that the child's fence is closed. That frees nothing, since
- *     the answer may be older than the fence. An operator sees it.
- */
-record NotFound(String childId, long atMicros, long queryId, long asOfMicros, boolean fenced) implements VenueReport {
-public NotFound(String childId, long atMicros, long queryId, long asOfMicros) { this(childId, atMicros, queryId, asOfMicros, false); } }
+     * An answer that the venue did not have the child.
+     *
+     * @param fenced the venue had confirmed, before this query, that the child's fence is closed. That frees nothing, since
+     *     the answer may be older than the fence. An operator sees it.
+     */
+    record NotFound(String childId, long atMicros, long queryId, long asOfMicros, boolean fenced)
+            implements VenueReport {
+        public NotFound(String childId, long atMicros, long queryId, long asOfMicros) {
+            this(childId, atMicros, queryId, asOfMicros, false);
+        }
+    }
 
     /** A refused cancel or query, or a reject that is not known to be final. It proves nothing. */
     record Unclear(String childId, long atMicros, About about, Trouble trouble) implements VenueReport {}

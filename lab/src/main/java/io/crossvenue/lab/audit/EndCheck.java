@@ -119,12 +119,18 @@ final class EndCheck {
         return parent.children.stream()
                 .filter(child -> child.order.id.equals(request.id))
                 .filter(child -> child.done == null || !child.done.status.equals("lost"))
-                .filter(child -> !rejectIsForgotten(child, request)).mapToLong(Child::arrivedAt)
+                .filter(child -> !rejectIsForgotten(child, request))
+                .mapToLong(Child::arrivedAt)
                 .min()
                 .orElse(Spans.FOR_EVER);
     }
 
-/** A query that crossed the reject on its way does not count, since the router then heard the reject. */
-private boolean rejectIsForgotten(Child child, Line query) { VenueFacts venue = run.venue(query.venue);
-return venue.forgetsRejects && child.done != null && child.done.status.equals("rejected") && query.t > child.done.t + venue.answerMicros(); }
+    /** A query that crossed the reject on its way does not count, since the router then heard the reject. */
+    private boolean rejectIsForgotten(Child child, Line query) {
+        VenueFacts venue = run.venue(query.venue);
+        return venue.forgetsRejects
+                && child.done != null
+                && child.done.status.equals("rejected")
+                && query.t > child.done.t + venue.answerMicros();
+    }
 }

@@ -35,9 +35,9 @@ final class VenueFacts {
     private final Deque<Long> queries = new ArrayDeque<>();
     private final NavigableMap<Long, Long> statusLagsSince = new TreeMap<>();
     /** It answers "not found" for an order that it has rejected, so nobody who missed the reject can tell that from a lost order. */
-boolean forgetsRejects;
+    boolean forgetsRejects;
 
-private String finality = "";
+    private String finality = "";
     private boolean exactExpiry;
     private boolean anyExpiry;
     private boolean fractional;
@@ -75,8 +75,8 @@ private String finality = "";
         long t = fields.whole("t", 0);
         finality = fields.oneOf("finality", List.of("ordered", "deadline", "none"));
         String expiry = fields.oneOf("expiry", List.of("none", "exact", "seconds"));
-        forgetsRejects = fields.flag("forgetsRejects");
-exactExpiry = expiry.equals("exact");
+        forgetsRejects = fields.flag("forgetsRejects", false);
+        exactExpiry = expiry.equals("exact");
         anyExpiry = !expiry.equals("none");
         feedLagMicros = Math.max(feedLagMicros, fields.wholeOr("feedLagMicros", 0));
         long statusLag = fields.wholeOr("statusLagMicros", 0);

@@ -1,7 +1,5 @@
 package io.crossvenue.lab.cluster;
 
-import io.crossvenue.venue.kalshi.DeskKey;
-import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
@@ -11,6 +9,8 @@ import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.venue.config.VenueConfig;
+import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.kalshi.DeskKey;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,9 +94,13 @@ record ScenarioConfigs(
             Scenario scenario, List<Map<String, Object>> routers, List<VenueConfig> venues, ClusterFolder folder)
             throws IOException {
         Map<String, Object> venueEntries = new LinkedHashMap<>();
-        for (VenueConfig venue : venues) { Path keyFile = folder.config("key-" + venue.name() + ".pem");
-if (venue.venue().protocol() == VenueSettings.Protocol.KALSHI) { Folders.writePrivately(keyFile, DeskKey.privatePem(venue)); }
-venueEntries.put(venue.name(), PublishedTerms.of(venue, keyFile)); }
+        for (VenueConfig venue : venues) {
+            Path keyFile = folder.config("key-" + venue.name() + ".pem");
+            if (venue.venue().protocol() == VenueSettings.Protocol.KALSHI) {
+                Folders.writePrivately(keyFile, DeskKey.privatePem(venue));
+            }
+            venueEntries.put(venue.name(), PublishedTerms.of(venue, keyFile));
+        }
         Map<String, Object> keys = new LinkedHashMap<>();
         keys.put("routers", routers);
         keys.put("shards", scenario.cluster().shards());

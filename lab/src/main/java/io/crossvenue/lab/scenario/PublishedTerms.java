@@ -1,13 +1,13 @@
 package io.crossvenue.lab.scenario;
 
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.TreeMap;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.config.FeeEntry;
 import io.crossvenue.config.VenueEntry;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueSettings;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a desk would be told of a venue: its published terms, and none of its faults or delays. */
@@ -17,7 +17,9 @@ public final class PublishedTerms {
     private PublishedTerms() {}
 
     /** @param keyFile where the desk's key is, if the venue's protocol needs one */
-public static VenueEntry of(VenueConfig config, Path keyFile) { VenueSettings venue = config.venue(); boolean kalshi = venue.protocol() == VenueSettings.Protocol.KALSHI;
+    public static VenueEntry of(VenueConfig config, Path keyFile) {
+        VenueSettings venue = config.venue();
+        boolean kalshi = venue.protocol() == VenueSettings.Protocol.KALSHI;
         return new VenueEntry(
                 config.fix(),
                 config.feed(),
@@ -28,7 +30,18 @@ public static VenueEntry of(VenueConfig config, Path keyFile) { VenueSettings ve
                 whole(venue.queriesPerSec()),
                 config.tls() != null,
                 null,
-                JSON.convertValue(venue.selfTrade(), String.class), kalshi ? "kalshi" : null, null, kalshi ? new TreeMap<>(Map.of("keyId", "desk", "keyFile", keyFile.toAbsolutePath().toString(), "userStream", config.fix().toString())) : null,
+                JSON.convertValue(venue.selfTrade(), String.class),
+                kalshi ? "kalshi" : null,
+                null,
+                kalshi
+                        ? new TreeMap<>(Map.of(
+                                "keyId",
+                                "desk",
+                                "keyFile",
+                                keyFile.toAbsolutePath().toString(),
+                                "userStream",
+                                config.fix().toString()))
+                        : null,
                 null,
                 null,
                 venue.sizeStep());

@@ -1,7 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import java.util.Objects;
-import io.crossvenue.venue.config.VenueSettings;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
@@ -14,11 +12,13 @@ import io.crossvenue.router.Batching;
 import io.crossvenue.router.QueueLimits;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
 
@@ -146,8 +146,12 @@ public final class SetupGenerator {
         perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
         perhaps(0.2, key + "listings.C0.tick", "'0.001'");
         // Kalshi's feed states no fee, so there the desk has to be told.
-boolean publishesFees = Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.FIX;
-perhaps(publishesFees ? 0.2 : 0, key + "listings.C0.fee", "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
+        boolean publishesFees =
+                Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.FIX;
+        perhaps(
+                publishesFees ? 0.2 : 0,
+                key + "listings.C0.fee",
+                "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
     }
 
     private Conditions conditions() {

@@ -1,11 +1,8 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.venue.kalshi.DeskKey;
-import io.crossvenue.venuekalshi.KalshiAdapter;
-import io.crossvenue.venuekalshi.wire.SigningKey;
-import io.crossvenue.config.VenueEntry;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.config.VenueEntry;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
@@ -22,7 +19,10 @@ import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.VenueStats;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.venue.kalshi.DeskKey;
 import io.crossvenue.venuefix.orders.Reply;
+import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.SigningKey;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
@@ -53,14 +53,21 @@ final class SimVenues {
             Address feed = new Address(machine, 2);
             VenueConfig config =
                     scenario.venueConfig(name, Scenario.PRICES_WAIT, orders, feed, new Address(machine, 3), RECORD);
-            VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem")); VenueTerms terms = entry.terms(name);
+            VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem"));
+            VenueTerms terms = entry.terms(name);
             venues.put(
                     name,
                     new Running(
                             host,
                             new Venue(host, config),
                             new RouterSettings.VenueEndpoint(
-                                    terms, entry.adapter() == null ? adapter : new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))), new VenueAddress(name, orders, feed, Objects.requireNonNullElse(entry.settings(), Map.of())), null)));
+                                    terms,
+                                    entry.adapter() == null
+                                            ? adapter
+                                            : new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))),
+                                    new VenueAddress(
+                                            name, orders, feed, Objects.requireNonNullElse(entry.settings(), Map.of())),
+                                    null)));
         });
     }
 

@@ -3,35 +3,22 @@ package io.crossvenue.lab.policy;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
-import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.testkit.AdapterContract;
 import io.crossvenue.testkit.TestVenue;
-import io.crossvenue.venue.Venue;
-import io.crossvenue.venue.config.Faults;
-import io.crossvenue.venue.config.OtherOrders;
-import io.crossvenue.venue.config.VenueConfig;
-import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venuefix.FixAdapter;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.ThrowingConsumer;
@@ -39,7 +26,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The built-in adapter keeps the contract against a simulated venue, and faulty ones do not. */
 class FixAdapterTest extends AdapterContract {
-    
 
     @TempDir
     Path folder;
@@ -276,5 +262,7 @@ class FixAdapterTest extends AdapterContract {
         });
     }
 
-private static TestVenue simulated(Path record, String expiry) { return new ContractVenue(record, Map.of("expiry", expiry, "reduces", true)); }
+    private static TestVenue simulated(Path record, String expiry) {
+        return new ContractVenue(record, Map.of("expiry", expiry, "reduces", true));
+    }
 }

@@ -1,136 +1,210 @@
 package io.crossvenue.venuekalshi.markets;
 
-import java.util.ArrayDeque;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.stream.Collectors;
-import java.util.Deque;
-import io.crossvenue.adapter.FeedSession;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.KalshiAccount;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.crossvenue.venuekalshi.link.KalshiStream;
+import io.crossvenue.venuekalshi.link.RestPool;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.crossvenue.platform.Loop;
 import java.util.Map;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.crossvenue.venuekalshi.link.RestPool;
 import java.util.Set;
-import io.crossvenue.core.Time;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+
 /**
  * Kalshi's books, from its WebSocket, and its markets' states, from REST. The stream shows an unknown market as an empty book,
  * and says nothing when one opens or closes on schedule. So each market is read when it is subscribed to, after each event
  * about it, and in its turn.
  */
 public final class KalshiFeed implements FeedSession {
-private static final long BEAT_NS = 200 * Time.MILLIS;
-private static final long POLL_NS = 1_000 * Time.MILLIS;
-private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
-private static final int TICKERS_PER_READ = 100;
+    private static final long BEAT_NS = 200 * Time.MILLIS;
+    private static final long POLL_NS = 1_000 * Time.MILLIS;
+    private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
+    private static final int TICKERS_PER_READ = 100;
 
-private final Loop loop;
-private final ExchangeShards exchanges;
-private final Listener router;
-private final KalshiStream stream;
-private final RestPool reads;
-private final Map<String, MarketBook> books = new HashMap<>();
-private final Deque<MarketBook> inTurn = new ArrayDeque<>();
-private final Set<MarketBook> toRead = new LinkedHashSet<>();
+    private final Loop loop;
+    private final ExchangeShards exchanges;
+    private final Listener router;
+    private final KalshiStream stream;
+    private final RestPool reads;
+    private final Map<String, MarketBook> books = new HashMap<>();
+    private final Deque<MarketBook> inTurn = new ArrayDeque<>();
+    private final Set<MarketBook> toRead = new LinkedHashSet<>();
 
-/** Only the latest poll is heard, so that a late answer cannot undo a newer one. */
-private long polls;
+    /** Only the latest poll is heard, so that a late answer cannot undo a newer one. */
+    private long polls;
 
-/** The same for reads of markets, which are numbered from 1. */
-private long lastRead;
+    /** The same for reads of markets, which are numbered from 1. */
+    private long lastRead;
 
-private long lastReadHeard;
-private boolean reading;
-private boolean halted;
-private boolean closed;
+    private long lastReadHeard;
+    private boolean reading;
+    private boolean halted;
+    private boolean closed;
 
-/** By how much the last change trailed the engine when it was sent. */
-private long lagMicros;
+    /** By how much the last change trailed the engine when it was sent. */
+    private long lagMicros;
 
-private long throughMicros;
-private long saidMicros;
+    private long throughMicros;
+    private long saidMicros;
 
-public KalshiFeed(KalshiAccount account, ExchangeShards exchanges, Listener router) {
-this.exchanges = exchanges; this.router = router; loop = account.loop();
-reads = new RestPool(account, account.reads());
-stream = new KalshiStream(account, account.marketStream(), BEAT_NS, new Frames()); }
+    public KalshiFeed(KalshiAccount account, ExchangeShards exchanges, Listener router) {
+        this.exchanges = exchanges;
+        this.router = router;
+        loop = account.loop();
+        reads = new RestPool(account, account.reads());
+        stream = new KalshiStream(account, account.marketStream(), BEAT_NS, new Frames());
+    }
 
-@Override
-public void subscribe(Map<Integer, String> symbolsByKey) {
-new TreeMap<>(symbolsByKey).forEach((key, ticker) -> {
-MarketBook book = books.computeIfAbsent(ticker, this::newBook);
-book.rekey(key);
-toRead.add(book); });
-readMarkets(); }
+    @Override
+    public void subscribe(Map<Integer, String> symbolsByKey) {
+        new TreeMap<>(symbolsByKey).forEach((key, ticker) -> {
+            MarketBook book = books.computeIfAbsent(ticker, this::newBook);
+            book.rekey(key);
+            toRead.add(book);
+        });
+        readMarkets();
+    }
 
-@Override
-public void pause(boolean paused) { stream.pauseReading(paused); }
+    @Override
+    public void pause(boolean paused) {
+        stream.pauseReading(paused);
+    }
 
-@Override
-public void close() { stream.close("closed by this end"); }
+    @Override
+    public void close() {
+        stream.close("closed by this end");
+    }
 
-private MarketBook newBook(String ticker) { MarketBook book = new MarketBook(ticker, router); inTurn.add(book); return book; }
+    private MarketBook newBook(String ticker) {
+        MarketBook book = new MarketBook(ticker, router);
+        inTurn.add(book);
+        return book;
+    }
 
-private void poll() {
-if (closed) { return; }
-long poll = ++polls;
-reads.get("/exchange/status", answer -> {
-if (answer.ok() && poll == polls && halted == answer.body().path("trading_active").asBoolean(true)) { halted = !halted; router.halted(halted); } });
-for (int i = 0; i < inTurn.size() && toRead.size() < TICKERS_PER_READ; i++) { toRead.add(inTurn.element()); inTurn.add(inTurn.remove()); }
-readMarkets();
-loop.schedule(POLL_NS, this::poll); }
+    private void poll() {
+        if (closed) {
+            return;
+        }
+        long poll = ++polls;
+        reads.get("/exchange/status", answer -> {
+            if (answer.ok()
+                    && poll == polls
+                    && halted == answer.body().path("trading_active").asBoolean(true)) {
+                halted = !halted;
+                router.halted(halted);
+            }
+        });
+        for (int i = 0; i < inTurn.size() && toRead.size() < TICKERS_PER_READ; i++) {
+            toRead.add(inTurn.element());
+            inTurn.add(inTurn.remove());
+        }
+        readMarkets();
+        loop.schedule(POLL_NS, this::poll);
+    }
 
-/** No order goes to a market until it has been read, so a slow read is soon repeated. After a refusal the next poll tries again. */
-private void readMarkets() {
-if (closed || reading || toRead.isEmpty()) { return; }
-reading = true; long read = ++lastRead; Loop.Timer again = loop.schedule(READ_AGAIN_NS, () -> { reading = false; readMarkets(); });
-List<MarketBook> batch = toRead.stream().limit(TICKERS_PER_READ).toList();
-String tickers = batch.stream().map(book -> book.ticker).collect(Collectors.joining(","));
-reads.get(RestPool.uri("/markets", "tickers", tickers, "limit", TICKERS_PER_READ), answer -> {
-again.cancel(); reading &= read != lastRead;
-if (answer.ok() && answer.body().has("markets") && read > lastReadHeard) { lastReadHeard = read; describe(batch, answer.body().path("markets")); readMarkets(); } }); }
+    /** No order goes to a market until it has been read, so a slow read is soon repeated. After a refusal the next poll tries again. */
+    private void readMarkets() {
+        if (closed || reading || toRead.isEmpty()) {
+            return;
+        }
+        reading = true;
+        long read = ++lastRead;
+        Loop.Timer again = loop.schedule(READ_AGAIN_NS, () -> {
+            reading = false;
+            readMarkets();
+        });
+        List<MarketBook> batch = toRead.stream().limit(TICKERS_PER_READ).toList();
+        String tickers = batch.stream().map(book -> book.ticker).collect(Collectors.joining(","));
+        reads.get(RestPool.uri("/markets", "tickers", tickers, "limit", TICKERS_PER_READ), answer -> {
+            again.cancel();
+            reading &= read != lastRead;
+            if (answer.ok() && answer.body().has("markets") && read > lastReadHeard) {
+                lastReadHeard = read;
+                describe(batch, answer.body().path("markets"));
+                readMarkets();
+            }
+        });
+    }
 
-private void describe(List<MarketBook> batch, JsonNode listed) {
-Map<String, KalshiMarket> markets = new HashMap<>();
-for (JsonNode each : listed) { KalshiMarket market = KalshiMarket.of(each); markets.put(market.ticker(), market); exchanges.learn(market); }
-// Without this, the prices of offers are those of NO.
-ObjectNode subscription = KalshiJson.object().put("use_yes_price", true);
-ArrayNode added = subscription.putArray("market_tickers");
-for (MarketBook book : batch) {
-KalshiMarket market = markets.get(book.ticker);
-toRead.remove(book);
-book.describe(market);
-if (market != null && market.state() == SymbolState.OPEN && !book.subscribed) { book.subscribed = true; added.add(book.ticker); } }
-if (!added.isEmpty()) { stream.subscribe("orderbook_delta", subscription); } }
+    private void describe(List<MarketBook> batch, JsonNode listed) {
+        Map<String, KalshiMarket> markets = new HashMap<>();
+        for (JsonNode each : listed) {
+            KalshiMarket market = KalshiMarket.of(each);
+            markets.put(market.ticker(), market);
+            exchanges.learn(market);
+        }
+        // Without this, the prices of offers are those of NO.
+        ObjectNode subscription = KalshiJson.object().put("use_yes_price", true);
+        ArrayNode added = subscription.putArray("market_tickers");
+        for (MarketBook book : batch) {
+            KalshiMarket market = markets.get(book.ticker);
+            toRead.remove(book);
+            book.describe(market);
+            if (market != null && market.state() == SymbolState.OPEN && !book.subscribed) {
+                book.subscribed = true;
+                added.add(book.ticker);
+            }
+        }
+        if (!added.isEmpty()) {
+            stream.subscribe("orderbook_delta", subscription);
+        }
+    }
 
-private final class Frames implements KalshiStream.Reader {
-@Override
-public void opened() { stream.subscribe("market_lifecycle_v2", KalshiJson.object()); router.opened(); poll(); }
+    private final class Frames implements KalshiStream.Reader {
+        @Override
+        public void opened() {
+            stream.subscribe("market_lifecycle_v2", KalshiJson.object());
+            router.opened();
+            poll();
+        }
 
-@Override
-public void message(String type, JsonNode body) {
-MarketBook book = books.get(body.path("market_ticker").asText(""));
-if (type.equals("ok")) { throughMicros = stream.venueMicros() - lagMicros; }
-else if (book != null && type.equals("orderbook_snapshot")) { book.snapshot(body); }
-else if (book != null && type.equals("orderbook_delta")) { changed(book, body); }
-else if (book != null && type.equals("market_lifecycle_v2")) { toRead.add(book); readMarkets(); } }
+        @Override
+        public void message(String type, JsonNode body) {
+            MarketBook book = books.get(body.path("market_ticker").asText(""));
+            if (type.equals("ok")) {
+                throughMicros = stream.venueMicros() - lagMicros;
+            } else if (book != null && type.equals("orderbook_snapshot")) {
+                book.snapshot(body);
+            } else if (book != null && type.equals("orderbook_delta")) {
+                changed(book, body);
+            } else if (book != null && type.equals("market_lifecycle_v2")) {
+                toRead.add(book);
+                readMarkets();
+            }
+        }
 
-@Override
-public void readEnded() { if (throughMicros > saidMicros) { saidMicros = throughMicros; router.caughtUp(saidMicros); } }
+        @Override
+        public void readEnded() {
+            if (throughMicros > saidMicros) {
+                saidMicros = throughMicros;
+                router.caughtUp(saidMicros);
+            }
+        }
 
-@Override
-public void closed(String why) { closed = true; reads.close(); router.closed(why); }
+        @Override
+        public void closed(String why) {
+            closed = true;
+            reads.close();
+            router.closed(why);
+        }
 
-private void changed(MarketBook book, JsonNode body) {
-if (!book.change(body)) { stream.close("a level of " + book.ticker + " went below zero"); }
-else if (body.hasNonNull("ts_ms")) {
-throughMicros = body.path("ts_ms").asLong() * 1_000;
-lagMicros = Math.max(0, stream.venueMicros() - throughMicros); } }
-}
+        private void changed(MarketBook book, JsonNode body) {
+            if (!book.change(body)) {
+                stream.close("a level of " + book.ticker + " went below zero");
+            } else if (body.hasNonNull("ts_ms")) {
+                throughMicros = body.path("ts_ms").asLong() * 1_000;
+                lagMicros = Math.max(0, stream.venueMicros() - throughMicros);
+            }
+        }
+    }
 }

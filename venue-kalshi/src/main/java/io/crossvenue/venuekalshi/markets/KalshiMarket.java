@@ -1,11 +1,12 @@
 package io.crossvenue.venuekalshi.markets;
 
-import io.crossvenue.core.money.Dollars;
-import io.crossvenue.adapter.FeedSession;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.adapter.FeedSession;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What the router needs of one of Kalshi's markets.
  *
@@ -14,21 +15,38 @@ import java.util.Set;
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
  */
-record KalshiMarket(String ticker, FeedSession.SymbolState state, int tick, @Nullable Integer exchange, @Nullable Integer payout) {
-static KalshiMarket of(JsonNode json) {
-String status = KalshiJson.text(json, "status");
-int tick = 0;
-for (JsonNode band : json.path("price_ranges")) { tick = Math.max(tick, KalshiJson.price(band, "step")); }
-return new KalshiMarket(KalshiJson.text(json, "ticker"),
-switch (status) {
-case "active" -> FeedSession.SymbolState.OPEN;
-case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
-default -> FeedSession.SymbolState.UNLISTED; },
-tick,
-json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null,
-Set.of("determined", "amended", "finalized").contains(status) ? payout(json) : null); }
+record KalshiMarket(
+        String ticker,
+        FeedSession.SymbolState state,
+        int tick,
+        @Nullable Integer exchange,
+        @Nullable Integer payout) {
+    static KalshiMarket of(JsonNode json) {
+        String status = KalshiJson.text(json, "status");
+        int tick = 0;
+        for (JsonNode band : json.path("price_ranges")) {
+            tick = Math.max(tick, KalshiJson.price(band, "step"));
+        }
+        return new KalshiMarket(
+                KalshiJson.text(json, "ticker"),
+                switch (status) {
+                    case "active" -> FeedSession.SymbolState.OPEN;
+                    case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;
+                    default -> FeedSession.SymbolState.UNLISTED;
+                },
+                tick,
+                json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null,
+                Set.of("determined", "amended", "finalized").contains(status) ? payout(json) : null);
+    }
 
-private static @Nullable Integer payout(JsonNode json) {
-if (json.hasNonNull("settlement_value_dollars")) { return KalshiJson.price(json, "settlement_value_dollars"); }
-return switch (json.path("result").asText("")) { case "yes" -> Dollars.ONE; case "no" -> 0; default -> null; }; }
+    private static @Nullable Integer payout(JsonNode json) {
+        if (json.hasNonNull("settlement_value_dollars")) {
+            return KalshiJson.price(json, "settlement_value_dollars");
+        }
+        return switch (json.path("result").asText("")) {
+            case "yes" -> Dollars.ONE;
+            case "no" -> 0;
+            default -> null;
+        };
+    }
 }

@@ -1,65 +1,93 @@
 package io.crossvenue.venuekalshi.markets;
 
-import io.crossvenue.adapter.FeedSession;
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
+import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades. */
 final class MarketBook {
-final String ticker;
-boolean subscribed;
+    final String ticker;
+    boolean subscribed;
 
-private final FeedSession.Listener router;
-private final Map<Integer, Long> bids = new HashMap<>();
-private final Map<Integer, Long> asks = new HashMap<>();
-private int key;
-private boolean described;
-private @Nullable KalshiMarket market;
-private boolean hasSnapshot;
+    private final FeedSession.Listener router;
+    private final Map<Integer, Long> bids = new HashMap<>();
+    private final Map<Integer, Long> asks = new HashMap<>();
+    private int key;
+    private boolean described;
+    private @Nullable KalshiMarket market;
+    private boolean hasSnapshot;
 
-MarketBook(String ticker, FeedSession.Listener router) { this.ticker = ticker; this.router = router; }
+    MarketBook(String ticker, FeedSession.Listener router) {
+        this.ticker = ticker;
+        this.router = router;
+    }
 
-/** The router hears everything afresh under this key, once the market has been read again. */
-void rekey(int newKey) { key = newKey; described = false; }
+    /** The router hears everything afresh under this key, once the market has been read again. */
+    void rekey(int newKey) {
+        key = newKey;
+        described = false;
+    }
 
-/** The market is null if the venue has none of that name. */
-void describe(@Nullable KalshiMarket latest) {
-if (!described || !Objects.equals(market, latest)) { described = true; market = latest; show(); } }
+    /** The market is null if the venue has none of that name. */
+    void describe(@Nullable KalshiMarket latest) {
+        if (!described || !Objects.equals(market, latest)) {
+            described = true;
+            market = latest;
+            show();
+        }
+    }
 
-void snapshot(JsonNode body) {
-read(body.path("yes_dollars_fp"), bids);
-read(body.path("no_dollars_fp"), asks);
-hasSnapshot = true;
-if (shown()) { show(); } }
+    void snapshot(JsonNode body) {
+        read(body.path("yes_dollars_fp"), bids);
+        read(body.path("no_dollars_fp"), asks);
+        hasSnapshot = true;
+        if (shown()) {
+            show();
+        }
+    }
 
-/** Returns false if the change takes away more than there is, so that the book cannot be right. */
-boolean change(JsonNode body) {
-boolean bid = KalshiJson.text(body, "side").equals("yes");
-int price = KalshiJson.price(body, "price_dollars");
-Map<Integer, Long> side = bid ? bids : asks;
-long size = side.merge(price, KalshiJson.size(body, "delta_fp"), Long::sum);
-side.remove(price, 0L);
-if (shown() && size >= 0) { router.level(key, bid, price, size); }
-return size >= 0; }
+    /** Returns false if the change takes away more than there is, so that the book cannot be right. */
+    boolean change(JsonNode body) {
+        boolean bid = KalshiJson.text(body, "side").equals("yes");
+        int price = KalshiJson.price(body, "price_dollars");
+        Map<Integer, Long> side = bid ? bids : asks;
+        long size = side.merge(price, KalshiJson.size(body, "delta_fp"), Long::sum);
+        side.remove(price, 0L);
+        if (shown() && size >= 0) {
+            router.level(key, bid, price, size);
+        }
+        return size >= 0;
+    }
 
-private boolean shown() { return described && hasSnapshot && market != null && market.state() == FeedSession.SymbolState.OPEN; }
+    private boolean shown() {
+        return described && hasSnapshot && market != null && market.state() == FeedSession.SymbolState.OPEN;
+    }
 
-private void show() {
-if (market == null) { router.reset(key, FeedSession.SymbolState.UNLISTED); }
-else if (market.state() != FeedSession.SymbolState.OPEN) {
-router.reset(key, market.state());
-if (market.payout() != null) { router.resolved(key, market.payout()); } }
-else if (hasSnapshot) {
-router.reset(key, FeedSession.SymbolState.OPEN);
-bids.forEach((price, size) -> router.level(key, true, price, size));
-asks.forEach((price, size) -> router.level(key, false, price, size));
-router.terms(key, new ListingTerms(market.tick(), 0, null)); } }
+    private void show() {
+        if (market == null) {
+            router.reset(key, FeedSession.SymbolState.UNLISTED);
+        } else if (market.state() != FeedSession.SymbolState.OPEN) {
+            router.reset(key, market.state());
+            if (market.payout() != null) {
+                router.resolved(key, market.payout());
+            }
+        } else if (hasSnapshot) {
+            router.reset(key, FeedSession.SymbolState.OPEN);
+            bids.forEach((price, size) -> router.level(key, true, price, size));
+            asks.forEach((price, size) -> router.level(key, false, price, size));
+            router.terms(key, new ListingTerms(market.tick(), 0, null));
+        }
+    }
 
-private static void read(JsonNode levels, Map<Integer, Long> side) {
-side.clear();
-levels.forEach(level -> side.put(KalshiJson.price(level.path(0).asText()), KalshiJson.scaled(level.path(1).asText(), 2))); }
+    private static void read(JsonNode levels, Map<Integer, Long> side) {
+        side.clear();
+        levels.forEach(level -> side.put(
+                KalshiJson.price(level.path(0).asText()),
+                KalshiJson.scaled(level.path(1).asText(), 2)));
+    }
 }

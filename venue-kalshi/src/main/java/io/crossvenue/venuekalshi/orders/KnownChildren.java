@@ -1,65 +1,98 @@
 package io.crossvenue.venuekalshi.orders;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /**
  * What a session has learned of its children. Kalshi has one account for all shards, so a child's client id begins with its
  * session's name. Kalshi cancels and reads an order only by its own id for it, which this remembers. To forget one costs a search.
  */
 final class KnownChildren {
-/** Kalshi rests no more on one exchange shard. */
-private static final int LIVE_MAX = 200_000;
+    /** Kalshi rests no more on one exchange shard. */
+    private static final int LIVE_MAX = 200_000;
 
-private static final int ENDED_MAX = 10_000;
+    private static final int ENDED_MAX = 10_000;
 
-private final String prefix;
-private final Map<String, Known> live = new LinkedHashMap<>();
-private final Map<String, Known> ended = new LinkedHashMap<>();
-private final Map<String, Known> byOrderId = new HashMap<>();
+    private final String prefix;
+    private final Map<String, Known> live = new LinkedHashMap<>();
+    private final Map<String, Known> ended = new LinkedHashMap<>();
+    private final Map<String, Known> byOrderId = new HashMap<>();
 
-static final class Known {
-final String childId;
-@Nullable String orderId;
+    static final class Known {
+        final String childId;
 
-/** Its cancel leaves as soon as its id at the venue is known. */
-@Nullable Runnable cancelWhenFound;
+        @Nullable
+        String orderId;
 
-boolean cancelSent;
+        /** Its cancel leaves as soon as its id at the venue is known. */
+        @Nullable
+        Runnable cancelWhenFound;
 
-/** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */
-long searchFromMicros;
+        boolean cancelSent;
 
-private Known(String childId) { this.childId = childId; }
-}
+        /** Searches have not found it among the orders from before this time on the venue's clock; 0 if nothing is known. */
+        long searchFromMicros;
 
-KnownChildren(String session) { prefix = session + ":"; }
+        private Known(String childId) {
+            this.childId = childId;
+        }
+    }
 
-String clientId(String childId) { return prefix + childId; }
+    KnownChildren(String session) {
+        prefix = session + ":";
+    }
 
-boolean isOurs(JsonNode orderOrFill) { return orderOrFill.path("client_order_id").asText("").startsWith(prefix); }
+    String clientId(String childId) {
+        return prefix + childId;
+    }
 
-Known of(String childId) {
-Known child = ended.get(childId);
-if (child == null) { child = live.computeIfAbsent(childId, Known::new); trim(live, LIVE_MAX); }
-return child; }
+    boolean isOurs(JsonNode orderOrFill) {
+        return orderOrFill.path("client_order_id").asText("").startsWith(prefix);
+    }
 
-@Nullable Known byOrderId(String orderId) { return byOrderId.get(orderId); }
+    Known of(String childId) {
+        Known child = ended.get(childId);
+        if (child == null) {
+            child = live.computeIfAbsent(childId, Known::new);
+            trim(live, LIVE_MAX);
+        }
+        return child;
+    }
 
-/** The client id must be one of this session's. */
-Known found(String clientId, String orderId, boolean hasEnded) {
-Known child = of(clientId.substring(prefix.length()));
-child.orderId = orderId;
-byOrderId.put(orderId, child);
-Runnable cancel = child.cancelWhenFound;
-child.cancelWhenFound = null;
-if (hasEnded) { ended(child); } else if (cancel != null) { cancel.run(); }
-return child; }
+    @Nullable
+    Known byOrderId(String orderId) {
+        return byOrderId.get(orderId);
+    }
 
-void ended(Known child) { live.remove(child.childId); ended.put(child.childId, child); trim(ended, ENDED_MAX); }
+    /** The client id must be one of this session's. */
+    Known found(String clientId, String orderId, boolean hasEnded) {
+        Known child = of(clientId.substring(prefix.length()));
+        child.orderId = orderId;
+        byOrderId.put(orderId, child);
+        Runnable cancel = child.cancelWhenFound;
+        child.cancelWhenFound = null;
+        if (hasEnded) {
+            ended(child);
+        } else if (cancel != null) {
+            cancel.run();
+        }
+        return child;
+    }
 
-private void trim(Map<String, Known> children, int most) {
-if (children.size() > most) { Known oldest = children.values().iterator().next(); children.remove(oldest.childId); byOrderId.remove(oldest.orderId); } }
+    void ended(Known child) {
+        live.remove(child.childId);
+        ended.put(child.childId, child);
+        trim(ended, ENDED_MAX);
+    }
+
+    private void trim(Map<String, Known> children, int most) {
+        if (children.size() > most) {
+            Known oldest = children.values().iterator().next();
+            children.remove(oldest.childId);
+            byOrderId.remove(oldest.orderId);
+        }
+    }
 }

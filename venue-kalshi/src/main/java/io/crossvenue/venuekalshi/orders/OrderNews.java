@@ -1,48 +1,93 @@
 package io.crossvenue.venuekalshi.orders;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.venue.ListedChild;
+import io.crossvenue.core.venue.VenueReport;
 import java.util.LinkedHashSet;
 import java.util.List;
-import io.crossvenue.core.venue.ListedChild;
-import org.jspecify.annotations.Nullable;
 import java.util.Set;
-import io.crossvenue.core.venue.VenueReport;
+import org.jspecify.annotations.Nullable;
+
 /** Turns what Kalshi says of orders and fills into the router's terms, and learns from it on the way. */
 final class OrderNews {
-private static final int FILL_IDS_KEPT = 20_000;
+    private static final int FILL_IDS_KEPT = 20_000;
 
-private final KnownChildren children;
-private final OrderGroups groups;
+    private final KnownChildren children;
+    private final OrderGroups groups;
 
-/** The account's latest fills, other shards' too, so that a list of fills costs nothing more when none was missed. */
-private final Set<String> fillIds = new LinkedHashSet<>();
+    /** The account's latest fills, other shards' too, so that a list of fills costs nothing more when none was missed. */
+    private final Set<String> fillIds = new LinkedHashSet<>();
 
-OrderNews(KnownChildren children, OrderGroups groups) { this.children = children; this.groups = groups; }
+    OrderNews(KnownChildren children, OrderGroups groups) {
+        this.children = children;
+        this.groups = groups;
+    }
 
-/** Null unless the order is this session's, and in a state that is known here. */
-@Nullable KalshiOrder read(JsonNode json) { return children.isOurs(json) ? KalshiOrder.of(json) : null; }
+    /** Null unless the order is this session's, and in a state that is known here. */
+    @Nullable
+    KalshiOrder read(JsonNode json) {
+        return children.isOurs(json) ? KalshiOrder.of(json) : null;
+    }
 
-ListedChild listed(KalshiOrder order) {
-KnownChildren.Known child = children.found(order.clientId(), order.orderId(), order.state().ended());
-if (order.state().ended()) { groups.ended(order.group(), child.childId); }
-String reason = order.reason();
-if (reason.equals(VenueReport.Found.UNEXPLAINED) && (child.cancelSent || groups.wasTriggered(order.group()))) {
-reason = child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED; }
-return new ListedChild(child.childId, order.ticker(), order.side(), !order.state().ended(), reason, order.filled(), order.state() == ChildState.CANCELLED ? 0 : order.filled() + order.left()); }
+    ListedChild listed(KalshiOrder order) {
+        KnownChildren.Known child =
+                children.found(order.clientId(), order.orderId(), order.state().ended());
+        if (order.state().ended()) {
+            groups.ended(order.group(), child.childId);
+        }
+        String reason = order.reason();
+        if (reason.equals(VenueReport.Found.UNEXPLAINED) && (child.cancelSent || groups.wasTriggered(order.group()))) {
+            reason = child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
+        }
+        return new ListedChild(
+                child.childId,
+                order.ticker(),
+                order.side(),
+                !order.state().ended(),
+                reason,
+                order.filled(),
+                order.state() == ChildState.CANCELLED ? 0 : order.filled() + order.left());
+    }
 
-VenueReport.Found found(KalshiOrder order, long atMicros, long queryId, long asOfMicros) {
-ListedChild child = listed(order);
-return new VenueReport.Found(child.childId(), atMicros, queryId, asOfMicros, order.state(), order.filled(), List.of(), VenueReport.Trouble.NONE, child.reason()); }
+    VenueReport.Found found(KalshiOrder order, long atMicros, long queryId, long asOfMicros) {
+        ListedChild child = listed(order);
+        return new VenueReport.Found(
+                child.childId(),
+                atMicros,
+                queryId,
+                asOfMicros,
+                order.state(),
+                order.filled(),
+                List.of(),
+                VenueReport.Trouble.NONE,
+                child.reason());
+    }
 
-/** Kalshi gives a fill without its order's total or state. */
-static VenueReport.Found filled(KnownChildren.Known child, JsonNode json, long nowMicros) {
-Execution fill = KalshiOrder.fill(json);
-long atMicros = fill.venueAtMicros() == 0 ? nowMicros : fill.venueAtMicros();
-return new VenueReport.Found(child.childId, atMicros, 0, atMicros, ChildState.WORKING, 0, List.of(fill), VenueReport.Trouble.NONE, ""); }
+    /** Kalshi gives a fill without its order's total or state. */
+    static VenueReport.Found filled(KnownChildren.Known child, JsonNode json, long nowMicros) {
+        Execution fill = KalshiOrder.fill(json);
+        long atMicros = fill.venueAtMicros() == 0 ? nowMicros : fill.venueAtMicros();
+        return new VenueReport.Found(
+                child.childId,
+                atMicros,
+                0,
+                atMicros,
+                ChildState.WORKING,
+                0,
+                List.of(fill),
+                VenueReport.Trouble.NONE,
+                "");
+    }
 
-boolean hasHeard(JsonNode fill) { return fillIds.contains(KalshiOrder.fillId(fill)); }
+    boolean hasHeard(JsonNode fill) {
+        return fillIds.contains(KalshiOrder.fillId(fill));
+    }
 
-void heard(JsonNode fill) { if (fillIds.add(KalshiOrder.fillId(fill)) && fillIds.size() > FILL_IDS_KEPT) { fillIds.remove(fillIds.iterator().next()); } }
+    void heard(JsonNode fill) {
+        if (fillIds.add(KalshiOrder.fillId(fill)) && fillIds.size() > FILL_IDS_KEPT) {
+            fillIds.remove(fillIds.iterator().next());
+        }
+    }
 }

@@ -53,7 +53,9 @@ public record VenueSettings(
         BigDecimal cash,
 
         @Nullable Integer sessions,
-        @Nullable String password, Protocol protocol, @Nullable String publicKey) {
+        @Nullable String password,
+        Protocol protocol,
+        @Nullable String publicKey) {
     public VenueSettings {
         finality = Objects.requireNonNullElse(finality, Finality.ORDERED);
         tick = Objects.requireNonNullElse(tick, new BigDecimal("0.01"));
@@ -69,11 +71,16 @@ public record VenueSettings(
                 sizeStep.compareTo(BigDecimal.ONE) == 0 || sizeStep.compareTo(new BigDecimal("0.01")) == 0,
                 "sizeStep must be 1 or 0.01, not " + sizeStep);
         protocol = Objects.requireNonNullElse(protocol, Protocol.FIX);
-if (protocol == Protocol.KALSHI) {
-finality = Finality.NONE; sizeStep = new BigDecimal("0.01");
-fee = new Fee(fee.taker(), fee.maker(), new BigDecimal("0.0001"), Fee.Rounding.CASH);
-selfTrade = SelfTrade.CANCEL_NEW; expiry = Expiry.SECONDS; reduces = false; cancelOnDisconnect = false; }
-Checks.cash(cash);
+        if (protocol == Protocol.KALSHI) {
+            finality = Finality.NONE;
+            sizeStep = new BigDecimal("0.01");
+            fee = new Fee(fee.taker(), fee.maker(), new BigDecimal("0.0001"), Fee.Rounding.CASH);
+            selfTrade = SelfTrade.CANCEL_NEW;
+            expiry = Expiry.SECONDS;
+            reduces = false;
+            cancelOnDisconnect = false;
+        }
+        Checks.cash(cash);
         Checks.password(password);
         Checks.within("sessions", sessions, 1, 1000);
         Checks.decimal("tick", tick, 4, 0.0001, 0.25);
@@ -121,7 +128,9 @@ Checks.cash(cash);
                 BigDecimal.ONE,
                 null,
                 null,
-                null, Protocol.FIX, null);
+                null,
+                Protocol.FIX,
+                null);
     }
 
     /** The size step, in hundredths of a contract. */
@@ -153,14 +162,20 @@ Checks.cash(cash);
                 sizeStep,
                 cash,
                 sessions,
-                change.password() == null ? password : change.password(), protocol, publicKey);
+                change.password() == null ? password : change.password(),
+                protocol,
+                publicKey);
     }
 
     /** What the venue speaks to the desk. */
-public enum Protocol { @JsonProperty("fix") FIX,
- @JsonProperty("kalshi") KALSHI }
+    public enum Protocol {
+        @JsonProperty("fix")
+        FIX,
+        @JsonProperty("kalshi")
+        KALSHI
+    }
 
-/** When the venue's "not found" is final. */
+    /** When the venue's "not found" is final. */
     public enum Finality {
         @JsonProperty("ordered")
         ORDERED,

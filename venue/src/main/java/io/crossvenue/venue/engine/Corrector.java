@@ -1,6 +1,5 @@
 package io.crossvenue.venue.engine;
 
-import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.book.Listings;
@@ -8,6 +7,7 @@ import io.crossvenue.venue.child.CorrectionLog;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.orders.Quantities;
@@ -57,9 +57,11 @@ final class Corrector {
         log = earlier;
     }
 
-    void filled(VenueChild child, VenueFill fill) { if (context.settings().protocol() == VenueSettings.Protocol.KALSHI) { return; // It has no message for a correction.
-}
-if (strikes(Fault.BUST)) {
+    void filled(VenueChild child, VenueFill fill) {
+        if (context.settings().protocol() == VenueSettings.Protocol.KALSHI) {
+            return; // It has no message for a correction.
+        }
+        if (strikes(Fault.BUST)) {
             later(child, fill, null);
         } else if (strikes(Fault.PRICE_CORRECTION)) {
             improve(child, fill);

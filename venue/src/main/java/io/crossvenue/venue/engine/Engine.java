@@ -97,9 +97,11 @@ public final class Engine {
         return cancelledByHand;
     }
 
-    public boolean rests(VenueChild child) { return child.equals(open.get(child.id())); }
+    public boolean rests(VenueChild child) {
+        return child.equals(open.get(child.id()));
+    }
 
-public int openCount() {
+    public int openCount() {
         return open.size();
     }
 

@@ -1,6 +1,5 @@
 package io.crossvenue.venue.feed;
 
-import io.crossvenue.venuefix.feed.FeedSender;
 import io.crossvenue.venuefix.feed.Trading;
 import java.util.Arrays;
 

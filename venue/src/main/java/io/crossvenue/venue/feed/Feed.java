@@ -1,8 +1,6 @@
 package io.crossvenue.venue.feed;
 
-import java.util.function.BiFunction;
 import io.crossvenue.platform.Connection;
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.venue.book.BookSide;
@@ -20,7 +18,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The engine's side of the feed. It gathers the changes of whole turns of the loop into a batch, so that a batch never
@@ -71,7 +71,8 @@ public final class Feed implements BookSide.Watcher {
         return phantoms;
     }
 
-    public Network.Listener listen(Network network, BiFunction<Loop, Subscriber.Registry, Connection.Handler> subscribers) {
+    public Network.Listener listen(
+            Network network, BiFunction<Loop, Subscriber.Registry, Connection.Handler> subscribers) {
         return network.listen(serverLoop, context.config().feed(), () -> subscribers.apply(serverLoop, server));
     }
 
@@ -111,9 +112,11 @@ public final class Feed implements BookSide.Watcher {
         sealSoon();
     }
 
-    public @Nullable Integer payout(int contract) { return payouts.get(contract); }
+    public @Nullable Integer payout(int contract) {
+        return payouts.get(contract);
+    }
 
-public void termsChanged(int contract, ListedTerms terms) {
+    public void termsChanged(int contract, ListedTerms terms) {
         seal(List.of(), false, Map.of(contract, terms));
     }
 

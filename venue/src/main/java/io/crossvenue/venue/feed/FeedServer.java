@@ -1,13 +1,13 @@
 package io.crossvenue.venue.feed;
 
-import org.agrona.collections.IntHashSet;
-import java.util.IdentityHashMap;
-import java.util.Map;
 import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the engine's batches to subscribers, on a loop of its own so that they never delay an order. */
@@ -18,8 +18,8 @@ final class FeedServer implements Subscriber.Registry {
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final @Nullable Route[] routes;
     private final Map<Subscriber, IntHashSet> contracts = new IdentityHashMap<>();
-private final List<Subscriber> skipping = new ArrayList<>();
-private final int subscribersMax;
+    private final List<Subscriber> skipping = new ArrayList<>();
+    private final int subscribersMax;
     private boolean frozen;
 
     FeedServer(Feed feed, int contracts, @Nullable Integer sessions) {
@@ -29,8 +29,9 @@ private final int subscribersMax;
     }
 
     @Override
-public void joined(Subscriber subscriber) {
-        subscribers.add(subscriber); contracts.put(subscriber, new IntHashSet());
+    public void joined(Subscriber subscriber) {
+        subscribers.add(subscriber);
+        contracts.put(subscriber, new IntHashSet());
         subscriber.mute(frozen);
         if (subscribers.size() > subscribersMax) {
             subscriber.close("too many subscribers");
@@ -38,14 +39,16 @@ public void joined(Subscriber subscriber) {
     }
 
     @Override
-public void subscribed(Subscriber subscriber, int key, String symbol) {
+    public void subscribed(Subscriber subscriber, int key, String symbol) {
         feed.requestSnapshot(subscriber, key, symbol);
     }
 
     @Override
-public void left(Subscriber subscriber) {
+    public void left(Subscriber subscriber) {
         subscribers.remove(subscriber);
-        skipping.remove(subscriber); Objects.requireNonNullElseGet(contracts.remove(subscriber), IntHashSet::new).forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
+        skipping.remove(subscriber);
+        Objects.requireNonNullElseGet(contracts.remove(subscriber), IntHashSet::new)
+                .forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
     }
 
     void freeze(boolean now) {
@@ -54,7 +57,8 @@ public void left(Subscriber subscriber) {
     }
 
     void skipNextChanges() {
-        skipping.clear(); skipping.addAll(subscribers);
+        skipping.clear();
+        skipping.addAll(subscribers);
     }
 
     void publish(FeedBatch batch) {

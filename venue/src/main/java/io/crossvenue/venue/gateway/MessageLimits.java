@@ -28,16 +28,26 @@ public final class MessageLimits {
     }
 
     /** For a venue whose reads have a budget of their own. A new order costs 1. */
-public boolean admitWrite(double cost) { return spend(messages, context.settings().messagesPerSec(), cost); }
+    public boolean admitWrite(double cost) {
+        return spend(messages, context.settings().messagesPerSec(), cost);
+    }
 
-public boolean admitRead() { Double own = context.settings().queriesPerSec(); return spend(queries, own == null ? context.settings().messagesPerSec() : own, 1); }
+    public boolean admitRead() {
+        Double own = context.settings().queriesPerSec();
+        return spend(queries, own == null ? context.settings().messagesPerSec() : own, 1);
+    }
 
-private boolean spend(Bucket bucket, @Nullable Double perSec, double cost) {
-boolean room = bucket.hasToken(context.loop().nowNs(), perSec) || bucket.tokens >= cost;
-if (room) { bucket.tokens -= cost; } else { context.host().count(VenueBranch.RATE_LIMITED); }
-return room; }
+    private boolean spend(Bucket bucket, @Nullable Double perSec, double cost) {
+        boolean room = bucket.hasToken(context.loop().nowNs(), perSec) || bucket.tokens >= cost;
+        if (room) {
+            bucket.tokens -= cost;
+        } else {
+            context.host().count(VenueBranch.RATE_LIMITED);
+        }
+        return room;
+    }
 
-private static final class Bucket {
+    private static final class Bucket {
         double tokens = Double.POSITIVE_INFINITY;
         long filledNs;
 

@@ -1,15 +1,13 @@
 package io.crossvenue.venue.gateway;
 
-import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.engine.Engine;
+import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.engine.StatusStore;
 import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.orders.Reply;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.Set;
 
@@ -20,49 +18,57 @@ public final class OrderGateway implements OrderPort {
 
     final Sessions sessions;
     final RequestPath requests;
-    final Recorder recorder; final EngineDoor door; private final ReplyPath replies;
+    final Recorder recorder;
+    final EngineDoor door;
+    private final ReplyPath replies;
     private final Context context;
     private final Engine engine;
     private final Set<OrderLink> links = new LinkedHashSet<>();
-    
 
     private long lastNumber = VenueChild.NO_CONNECTION;
-    
 
     public OrderGateway(Context context, Engine engine, Recorder recorder) {
         this.context = context;
-        sessions = new Sessions(context); replies = new ReplyPath(context, sessions, new ReplyFaults(context, recorder)); door = new EngineDoor(context, engine);
+        sessions = new Sessions(context);
+        replies = new ReplyPath(context, sessions, new ReplyFaults(context, recorder));
+        door = new EngineDoor(context, engine);
         this.engine = engine;
         this.recorder = recorder;
         requests = new RequestPath(context, this, engine, new StatusStore(context, engine, recorder), replies);
     }
 
     @Override
-public Connection.Handler accept() {
+    public Connection.Handler accept() {
         return new OrderLink(context, this, ++lastNumber).fix;
     }
 
     @Override
-public int connectionCount() {
+    public int connectionCount() {
         return links.size();
     }
 
     @Override
-public void dropConnections() {
+    public void dropConnections() {
         links.forEach(link -> link.fix.close("the venue is cut off"));
     }
 
     @Override
-public void requestResend() {
+    public void requestResend() {
         links.forEach(link -> link.requestResend(RESEND_MESSAGES));
     }
 
     @Override
-public void stall(boolean now) {
-        if (door.stalled() != now) { links.forEach(link -> link.fix.pauseReading(now)); door.stall(now); } }
+    public void stall(boolean now) {
+        if (door.stalled() != now) {
+            links.forEach(link -> link.fix.pauseReading(now));
+            door.stall(now);
+        }
+    }
 
-@Override
-public void unasked(VenueChild child, EngineReport report) { replies.unasked(child, report); }
+    @Override
+    public void unasked(VenueChild child, EngineReport report) {
+        replies.unasked(child, report);
+    }
 
     void opened(OrderLink link) {
         links.add(link);

@@ -1,20 +1,21 @@
 package io.crossvenue.venue.gateway;
 
 import io.crossvenue.platform.Connection;
-import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.child.VenueChild;
+import io.crossvenue.venue.engine.EngineReport;
+
 /** The venue's order connections in one protocol, and the events that strike all of them. */
 public interface OrderPort {
-Connection.Handler accept();
+    Connection.Handler accept();
 
-/** Delivers a report that no request asked for, such as a resting child's fill. */
-void unasked(VenueChild child, EngineReport report);
+    /** Delivers a report that no request asked for, such as a resting child's fill. */
+    void unasked(VenueChild child, EngineReport report);
 
-int connectionCount();
+    int connectionCount();
 
-void dropConnections();
+    void dropConnections();
 
-void requestResend();
+    void requestResend();
 
-void stall(boolean now);
+    void stall(boolean now);
 }

@@ -3,7 +3,6 @@ package io.crossvenue.venue.gateway;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.engine.EngineReport;
-import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +21,8 @@ final class ReplyPath {
 
     /** A report that no request asked for goes to the current connection of the child's session. */
     void unasked(VenueChild child, EngineReport report) {
-        faults.unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, child.id(), () -> report(null, child.session(), report));
+        faults.unlessLost(
+                Fault.LOST_REPORT, Fault.LATE_REPORT, child.id(), () -> report(null, child.session(), report));
     }
 
     void toArrival(OrderLink asker, VenueChild child, List<EngineReport> reports) {
@@ -34,15 +34,15 @@ final class ReplyPath {
     }
 
     void toCancel(OrderLink asker, String session, EngineReport report) {
-        faults.unlessLost(Fault.LOST_REPORT, Fault.LATE_REPORT, report.reply().id(), () -> report(asker, session, report));
+        faults.unlessLost(
+                Fault.LOST_REPORT, Fault.LATE_REPORT, report.reply().id(), () -> report(asker, session, report));
     }
 
     /** An answer dies with the connection that asked. */
     void toQuery(OrderLink asker, List<EngineReport> pages) {
-        faults.unlessLost(Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::answer));
+        faults.unlessLost(
+                Fault.LOST_ANSWER, Fault.LATE_ANSWER, pages.get(0).reply().id(), () -> pages.forEach(asker::answer));
     }
-
-    
 
     private void report(@Nullable OrderLink asker, String session, EngineReport report) {
         send(asker, session, report);

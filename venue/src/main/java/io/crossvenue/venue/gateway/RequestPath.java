@@ -1,12 +1,10 @@
 package io.crossvenue.venue.gateway;
 
 import io.crossvenue.venue.child.VenueChild;
-import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.engine.StatusStore;
 import io.crossvenue.venue.runtime.Context;
-import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
 import io.crossvenue.venuefix.orders.Request;
 import java.util.List;
@@ -64,8 +62,16 @@ final class RequestPath {
     }
 
     private void arrive(OrderLink link, VenueChild child) {
-gateway.door.arrive(child, limits.admit(false), new EngineDoor.Sender() {
-@Override public void hear(List<EngineReport> reports) { replies.toArrival(link, child, reports); }
+        gateway.door.arrive(child, limits.admit(false), new EngineDoor.Sender() {
+            @Override
+            public void hear(List<EngineReport> reports) {
+                replies.toArrival(link, child, reports);
+            }
 
-@Override public void entered() { gateway.cancelIfDisconnected(link); } }); }
+            @Override
+            public void entered() {
+                gateway.cancelIfDisconnected(link);
+            }
+        });
+    }
 }

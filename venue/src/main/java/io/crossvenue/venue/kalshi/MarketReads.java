@@ -1,68 +1,115 @@
 package io.crossvenue.venue.kalshi;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
-import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.feed.Feed;
-import java.util.stream.IntStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import java.util.stream.Stream;
+import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** The venue's contracts as Kalshi's markets, which all belong to one event of one series, and its status. */
 final class MarketReads {
-private static final String SERIES = "SIM";
-private static final String EVENT = "SIM-EVENT";
-private static final String LONG_AGO = "2020-01-01T00:00:00Z";
-private static final String FAR_AHEAD = "2099-01-01T00:00:00Z";
+    private static final String SERIES = "SIM";
+    private static final String EVENT = "SIM-EVENT";
+    private static final String LONG_AGO = "2020-01-01T00:00:00Z";
+    private static final String FAR_AHEAD = "2099-01-01T00:00:00Z";
 
-private final Context context;
-private final Feed feed;
+    private final Context context;
+    private final Feed feed;
 
-MarketReads(Context context, Feed feed) { this.context = context; this.feed = feed; }
+    MarketReads(Context context, Feed feed) {
+        this.context = context;
+        this.feed = feed;
+    }
 
-JsonNode status() {
-boolean active = !context.inForce().halted();
-ObjectNode json = KalshiJson.object().put("exchange_active", active).put("trading_active", active).put("intra_exchange_transfers_active", false);
-ObjectNode each = json.deepCopy();
-for (int exchange = 0; exchange < OrderJsonWriter.EXCHANGES; exchange++) { json.withArray("exchange_index_statuses").add(each.deepCopy().put("exchange_index", exchange).put("description", "")); }
-return json; }
+    JsonNode status() {
+        boolean active = !context.inForce().halted();
+        ObjectNode json = KalshiJson.object()
+                .put("exchange_active", active)
+                .put("trading_active", active)
+                .put("intra_exchange_transfers_active", false);
+        ObjectNode each = json.deepCopy();
+        for (int exchange = 0; exchange < OrderJsonWriter.EXCHANGES; exchange++) {
+            json.withArray("exchange_index_statuses")
+                    .add(each.deepCopy().put("exchange_index", exchange).put("description", ""));
+        }
+        return json;
+    }
 
-JsonNode markets(RestCall call) {
-long after = call.number("cursor", -1);
-IntStream named = call.text("tickers").isEmpty() ? IntStream.range(0, context.config().contracts()) : Stream.of(call.text("tickers").split(",")).mapToInt(context::contract).sorted().distinct();
-boolean ours = call.allows("series_ticker", SERIES) && call.allows("event_ticker", EVENT);
-int[] shown = named.filter(contract -> ours && contract > after && feed.books().trading(contract) != Trading.UNLISTED)
-.filter(contract -> call.allows("status", feed.books().trading(contract) == Trading.OPEN ? "open" : "closed")).limit(call.limit()).toArray();
-ObjectNode page = KalshiJson.object().put("cursor", shown.length < call.limit() ? "" : Integer.toString(shown[shown.length - 1]));
-ArrayNode markets = page.putArray("markets");
-IntStream.of(shown).forEach(contract -> markets.add(market(contract)));
-return page; }
+    JsonNode markets(RestCall call) {
+        long after = call.number("cursor", -1);
+        IntStream named = call.text("tickers").isEmpty()
+                ? IntStream.range(0, context.config().contracts())
+                : Stream.of(call.text("tickers").split(","))
+                        .mapToInt(context::contract)
+                        .sorted()
+                        .distinct();
+        boolean ours = call.allows("series_ticker", SERIES) && call.allows("event_ticker", EVENT);
+        int[] shown = named.filter(
+                        contract -> ours && contract > after && feed.books().trading(contract) != Trading.UNLISTED)
+                .filter(contract ->
+                        call.allows("status", feed.books().trading(contract) == Trading.OPEN ? "open" : "closed"))
+                .limit(call.limit())
+                .toArray();
+        ObjectNode page = KalshiJson.object()
+                .put("cursor", shown.length < call.limit() ? "" : Integer.toString(shown[shown.length - 1]));
+        ArrayNode markets = page.putArray("markets");
+        IntStream.of(shown).forEach(contract -> markets.add(market(contract)));
+        return page;
+    }
 
-/** The venue keeps no figures of volume or of past prices, so those are zero. */
-private JsonNode market(int contract) {
-String ticker = context.config().contractName(contract);
-Integer payout = feed.payout(contract);
-int tick = feed.books().listings().of(contract).tick();
-ObjectNode json = KalshiJson.object().put("ticker", ticker).put("event_ticker", EVENT).put("market_type", "binary").put("yes_sub_title", "Simulated " + ticker)
-.put("status", payout != null ? "determined" : feed.books().trading(contract) == Trading.OPEN ? "active" : "closed").put("result", payout == null ? "" : result(payout))
-.put("exchange_index", OrderJsonWriter.exchangeOf(contract)).put("notional_value_dollars", "1.0000").put("settlement_timer_seconds", 0).put("settlement_bounds_type", "default")
-.put("can_close_early", true).put("price_level_structure", tick < 100 ? "deci_cent" : "linear_cent");
-json.putArray("price_ranges").addObject().put("start", "0.0000").put("end", "1.0000").put("step", KalshiJson.priceText(tick));
-Stream.of("created_time", "updated_time", "open_time").forEach(field -> json.put(field, LONG_AGO));
-Stream.of("close_time", "latest_expiration_time").forEach(field -> json.put(field, FAR_AHEAD));
-Stream.of("no_sub_title", "expiration_value", "rules_primary", "rules_secondary").forEach(field -> json.put(field, ""));
-Stream.of("volume", "volume_24h", "open_interest").forEach(field -> json.put(field + "_fp", "0.00"));
-Stream.of("last_price", "previous_price", "previous_yes_bid", "previous_yes_ask").forEach(field -> json.put(field + "_dollars", "0.0000"));
-best(json, feed.books().side(contract, true), "yes_bid", "no_ask", 0);
-best(json, feed.books().side(contract, false), "yes_ask", "no_bid", Books.DOLLAR);
-return payout == null ? json : json.put("settlement_value_dollars", KalshiJson.priceText(payout)); }
+    /** The venue keeps no figures of volume or of past prices, so those are zero. */
+    private JsonNode market(int contract) {
+        String ticker = context.config().contractName(contract);
+        Integer payout = feed.payout(contract);
+        int tick = feed.books().listings().of(contract).tick();
+        ObjectNode json = KalshiJson.object()
+                .put("ticker", ticker)
+                .put("event_ticker", EVENT)
+                .put("market_type", "binary")
+                .put("yes_sub_title", "Simulated " + ticker)
+                .put(
+                        "status",
+                        payout != null
+                                ? "determined"
+                                : feed.books().trading(contract) == Trading.OPEN ? "active" : "closed")
+                .put("result", payout == null ? "" : result(payout))
+                .put("exchange_index", OrderJsonWriter.exchangeOf(contract))
+                .put("notional_value_dollars", "1.0000")
+                .put("settlement_timer_seconds", 0)
+                .put("settlement_bounds_type", "default")
+                .put("can_close_early", true)
+                .put("price_level_structure", tick < 100 ? "deci_cent" : "linear_cent");
+        json.putArray("price_ranges")
+                .addObject()
+                .put("start", "0.0000")
+                .put("end", "1.0000")
+                .put("step", KalshiJson.priceText(tick));
+        Stream.of("created_time", "updated_time", "open_time").forEach(field -> json.put(field, LONG_AGO));
+        Stream.of("close_time", "latest_expiration_time").forEach(field -> json.put(field, FAR_AHEAD));
+        Stream.of("no_sub_title", "expiration_value", "rules_primary", "rules_secondary")
+                .forEach(field -> json.put(field, ""));
+        Stream.of("volume", "volume_24h", "open_interest").forEach(field -> json.put(field + "_fp", "0.00"));
+        Stream.of("last_price", "previous_price", "previous_yes_bid", "previous_yes_ask")
+                .forEach(field -> json.put(field + "_dollars", "0.0000"));
+        best(json, feed.books().side(contract, true), "yes_bid", "no_ask", 0);
+        best(json, feed.books().side(contract, false), "yes_ask", "no_bid", Books.DOLLAR);
+        return payout == null ? json : json.put("settlement_value_dollars", KalshiJson.priceText(payout));
+    }
 
-static String result(int payout) { return payout == 0 ? "no" : payout == Books.DOLLAR ? "yes" : "scalar"; }
+    static String result(int payout) {
+        return payout == 0 ? "no" : payout == Books.DOLLAR ? "yes" : "scalar";
+    }
 
-private static void best(ObjectNode json, BookSide side, String ofYes, String ofNo, int ifEmpty) {
-int price = side.depth() == 0 ? ifEmpty : side.price(0);
-json.put(ofYes + "_dollars", KalshiJson.priceText(price)).put(ofNo + "_dollars", KalshiJson.priceText(Books.DOLLAR - price)).put(ofYes + "_size_fp", KalshiJson.sizeText(side.depth() == 0 ? 0 : side.size(0))); }
+    private static void best(ObjectNode json, BookSide side, String ofYes, String ofNo, int ifEmpty) {
+        int price = side.depth() == 0 ? ifEmpty : side.price(0);
+        json.put(ofYes + "_dollars", KalshiJson.priceText(price))
+                .put(ofNo + "_dollars", KalshiJson.priceText(Books.DOLLAR - price))
+                .put(ofYes + "_size_fp", KalshiJson.sizeText(side.depth() == 0 ? 0 : side.size(0)));
+    }
 }

@@ -1,148 +1,217 @@
 package io.crossvenue.venue.kalshi;
 
-import java.util.ArrayList;
-import io.crossvenue.venue.book.Books;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.feed.Subscriber;
 import io.crossvenue.venue.runtime.Context;
+import io.crossvenue.venuefix.feed.ListedTerms;
+import io.crossvenue.venuefix.feed.Trading;
+import io.crossvenue.venuekalshi.wire.HttpLink;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.FullHttpMessage;
 import io.netty.handler.codec.http.FullHttpRequest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import io.crossvenue.venuekalshi.wire.HttpLink;
-import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.List;
-import io.crossvenue.venuefix.feed.ListedTerms;
-import java.util.function.LongConsumer;
-import io.crossvenue.platform.Loop;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.Objects;
 import java.util.Set;
-import io.crossvenue.venue.feed.Subscriber;
-import io.crossvenue.venuefix.feed.Trading;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
 /** A WebSocket for books and for markets' events, on the feed's loop. Kalshi sends changes, so it remembers each level's last total. */
 public final class MarketStream implements Subscriber, HttpLink.Peer {
-private static final String BOOKS = "orderbook_delta";
-private static final String EVENTS = "market_lifecycle_v2";
-private static final int MARKETS_MAX = 500_000;
+    private static final String BOOKS = "orderbook_delta";
+    private static final String EVENTS = "market_lifecycle_v2";
+    private static final int MARKETS_MAX = 500_000;
 
-private final Context context;
-private final Loop loop;
-private final Registry feed;
-private final HttpLink link = HttpLink.ofServer(this);
-private final StreamChannels channels = new StreamChannels(List.of(BOOKS, EVENTS), this::send);
-private final List<Shown> byKey = new ArrayList<>();
-private final Set<String> tickers = new HashSet<>();
+    private final Context context;
+    private final Loop loop;
+    private final Registry feed;
+    private final HttpLink link = HttpLink.ofServer(this);
+    private final StreamChannels channels = new StreamChannels(List.of(BOOKS, EVENTS), this::send);
+    private final List<Shown> byKey = new ArrayList<>();
+    private final Set<String> tickers = new HashSet<>();
 
-/** The messages of this batch, each of which waits for the batch's time. */
-private final List<LongConsumer> entries = new ArrayList<>();
+    /** The messages of this batch, each of which waits for the batch's time. */
+    private final List<LongConsumer> entries = new ArrayList<>();
 
-private long bookSequence;
-private long eventSequence;
-private boolean yesPrices;
-private boolean muted;
+    private long bookSequence;
+    private long eventSequence;
+    private boolean yesPrices;
+    private boolean muted;
 
-/** One market as this connection has been shown it. */
-private static final class Shown {
-final String ticker;
-final String id;
+    /** One market as this connection has been shown it. */
+    private static final class Shown {
+        final String ticker;
+        final String id;
 
-/** By price, which is negative for an offer. */
-final Map<Integer, Long> sizes = new HashMap<>();
+        /** By price, which is negative for an offer. */
+        final Map<Integer, Long> sizes = new HashMap<>();
 
-/** The snapshot that this batch's levels belong to, if there is one. */
-@Nullable ObjectNode snapshot;
+        /** The snapshot that this batch's levels belong to, if there is one. */
+        @Nullable
+        ObjectNode snapshot;
 
-long changes;
+        long changes;
 
-Shown(String ticker, String id) { this.ticker = ticker; this.id = id; }
+        Shown(String ticker, String id) {
+            this.ticker = ticker;
+            this.id = id;
+        }
 
-ObjectNode message() { return KalshiJson.object().put("market_ticker", ticker).put("market_id", id).put("clock", ++changes); }
-}
+        ObjectNode message() {
+            return KalshiJson.object()
+                    .put("market_ticker", ticker)
+                    .put("market_id", id)
+                    .put("clock", ++changes);
+        }
+    }
 
-/** Of the context it uses only what never changes. */
-public MarketStream(Context context, Loop loop, Registry feed) { this.context = context; this.loop = loop; this.feed = feed; }
+    /** Of the context it uses only what never changes. */
+    public MarketStream(Context context, Loop loop, Registry feed) {
+        this.context = context;
+        this.loop = loop;
+        this.feed = feed;
+    }
 
-public Connection.Handler handler() { return link; }
+    public Connection.Handler handler() {
+        return link;
+    }
 
-@Override
-public void message(FullHttpMessage message) {
-FullHttpRequest request = (FullHttpRequest) message;
-try {
-new DeskKey(context.config()).check(request, loop.wallMicros());
-if (!request.uri().equals(KalshiJson.STREAM_PATH) || !link.acceptUpgrade(request)) { throw new ApiError(404, "not_found"); }
-feed.joined(this);
-} catch (ApiError e) { link.respond(e.status, e.body()); } }
+    @Override
+    public void message(FullHttpMessage message) {
+        FullHttpRequest request = (FullHttpRequest) message;
+        try {
+            new DeskKey(context.config()).check(request, loop.wallMicros());
+            if (!request.uri().equals(KalshiJson.STREAM_PATH) || !link.acceptUpgrade(request)) {
+                throw new ApiError(404, "not_found");
+            }
+            feed.joined(this);
+        } catch (ApiError e) {
+            link.respond(e.status, e.body());
+        }
+    }
 
-@Override
-public void text(String frame) {
-JsonNode command = KalshiJson.parse(frame);
-if (channels.obey(command).contains(BOOKS)) {
-yesPrices = byKey.isEmpty() ? command.at("/params/use_yes_price").asBoolean() : yesPrices;
-command.at("/params/market_tickers").forEach(this::add);
-add(command.at("/params/market_ticker")); } }
+    @Override
+    public void text(String frame) {
+        JsonNode command = KalshiJson.parse(frame);
+        if (channels.obey(command).contains(BOOKS)) {
+            yesPrices = byKey.isEmpty() ? command.at("/params/use_yes_price").asBoolean() : yesPrices;
+            command.at("/params/market_tickers").forEach(this::add);
+            add(command.at("/params/market_ticker"));
+        }
+    }
 
-@Override
-public void closed(String why) { feed.left(this); }
+    @Override
+    public void closed(String why) {
+        feed.left(this);
+    }
 
-/** An unknown market has an empty book. A close empties the book, and its event tells nothing else. */
-@Override
-public void reset(int key, Trading trading) {
-Shown market = byKey.get(key);
-if (market.changes > 0 && trading == Trading.CLOSED) { event(market, "close_date_updated"); }
-ObjectNode snapshot = market.message();
-market.sizes.clear();
-market.snapshot = snapshot;
-entries.add(venueMicros -> { market.snapshot = null; channels.publish(BOOKS, "orderbook_snapshot", ++bookSequence, snapshot); }); }
+    /** An unknown market has an empty book. A close empties the book, and its event tells nothing else. */
+    @Override
+    public void reset(int key, Trading trading) {
+        Shown market = byKey.get(key);
+        if (market.changes > 0 && trading == Trading.CLOSED) {
+            event(market, "close_date_updated");
+        }
+        ObjectNode snapshot = market.message();
+        market.sizes.clear();
+        market.snapshot = snapshot;
+        entries.add(venueMicros -> {
+            market.snapshot = null;
+            channels.publish(BOOKS, "orderbook_snapshot", ++bookSequence, snapshot);
+        });
+    }
 
-@Override
-public void level(int key, boolean bid, int price, long size) {
-Shown market = byKey.get(key);
-long change = size - Objects.requireNonNullElse(market.sizes.put(bid ? price : -price, size), 0L);
-String dollars = KalshiJson.priceText(bid || yesPrices ? price : Books.DOLLAR - price);
-if (market.snapshot != null) { market.snapshot.withArray(bid ? "yes_dollars_fp" : "no_dollars_fp").addArray().add(dollars).add(KalshiJson.sizeText(size)); }
-else if (change != 0) {
-ObjectNode delta = market.message().put("price_dollars", dollars).put("delta_fp", KalshiJson.sizeText(change)).put("side", bid ? "yes" : "no");
-entries.add(venueMicros -> channels.publish(BOOKS, BOOKS, ++bookSequence, delta.put("ts_ms", venueMicros / 1_000))); } }
+    @Override
+    public void level(int key, boolean bid, int price, long size) {
+        Shown market = byKey.get(key);
+        long change = size - Objects.requireNonNullElse(market.sizes.put(bid ? price : -price, size), 0L);
+        String dollars = KalshiJson.priceText(bid || yesPrices ? price : Books.DOLLAR - price);
+        if (market.snapshot != null) {
+            market.snapshot
+                    .withArray(bid ? "yes_dollars_fp" : "no_dollars_fp")
+                    .addArray()
+                    .add(dollars)
+                    .add(KalshiJson.sizeText(size));
+        } else if (change != 0) {
+            ObjectNode delta = market.message()
+                    .put("price_dollars", dollars)
+                    .put("delta_fp", KalshiJson.sizeText(change))
+                    .put("side", bid ? "yes" : "no");
+            entries.add(venueMicros ->
+                    channels.publish(BOOKS, BOOKS, ++bookSequence, delta.put("ts_ms", venueMicros / 1_000)));
+        }
+    }
 
-@Override
-public void resolved(int key, int payout) { event(byKey.get(key), "determined").put("result", MarketReads.result(payout)).put("settlement_value", KalshiJson.priceText(payout)); }
+    @Override
+    public void resolved(int key, int payout) {
+        event(byKey.get(key), "determined")
+                .put("result", MarketReads.result(payout))
+                .put("settlement_value", KalshiJson.priceText(payout));
+    }
 
-@Override
-public void terms(int key, ListedTerms terms) { if (byKey.get(key).snapshot == null) { event(byKey.get(key), "price_level_structure_updated"); } }
+    @Override
+    public void terms(int key, ListedTerms terms) {
+        if (byKey.get(key).snapshot == null) {
+            event(byKey.get(key), "price_level_structure_updated");
+        }
+    }
 
-@Override
-public void halted(boolean now) {
-// Only a read of the exchange's status shows a halt.
-}
+    @Override
+    public void halted(boolean now) {
+        // Only a read of the exchange's status shows a halt.
+    }
 
-@Override
-public boolean hasEntries() { return !entries.isEmpty(); }
+    @Override
+    public boolean hasEntries() {
+        return !entries.isEmpty();
+    }
 
-@Override
-public void endBatch(long venueMicros) { entries.forEach(entry -> entry.accept(venueMicros)); entries.clear(); }
+    @Override
+    public void endBatch(long venueMicros) {
+        entries.forEach(entry -> entry.accept(venueMicros));
+        entries.clear();
+    }
 
-@Override
-public void mute(boolean now) { muted = now; }
+    @Override
+    public void mute(boolean now) {
+        muted = now;
+    }
 
-@Override
-public boolean isOpen() { return link.isOpen(); }
+    @Override
+    public boolean isOpen() {
+        return link.isOpen();
+    }
 
-@Override
-public void close(String why) { link.close(why); }
+    @Override
+    public void close(String why) {
+        link.close(why);
+    }
 
-private void add(JsonNode named) {
-String ticker = named.asText("");
-if (!ticker.isEmpty() && tickers.size() < MARKETS_MAX && tickers.add(ticker)) {
-byKey.add(new Shown(ticker, AccountOrders.Ids.MARKET.of(context.contract(ticker) + 1L)));
-feed.subscribed(this, byKey.size() - 1, ticker); } }
+    private void add(JsonNode named) {
+        String ticker = named.asText("");
+        if (!ticker.isEmpty() && tickers.size() < MARKETS_MAX && tickers.add(ticker)) {
+            byKey.add(new Shown(ticker, AccountOrders.Ids.MARKET.of(context.contract(ticker) + 1L)));
+            feed.subscribed(this, byKey.size() - 1, ticker);
+        }
+    }
 
-private ObjectNode event(Shown market, String type) {
-ObjectNode event = KalshiJson.object().put("market_ticker", market.ticker).put("event_type", type);
-entries.add(venueMicros -> channels.publish(EVENTS, EVENTS, ++eventSequence, event));
-return event; }
+    private ObjectNode event(Shown market, String type) {
+        ObjectNode event =
+                KalshiJson.object().put("market_ticker", market.ticker).put("event_type", type);
+        entries.add(venueMicros -> channels.publish(EVENTS, EVENTS, ++eventSequence, event));
+        return event;
+    }
 
-private void send(ObjectNode frame) { if (!muted) { link.send(frame.put("sending_ts_ms", context.clock().fromTrue(loop.wallMicros()) / 1_000)); } }
+    private void send(ObjectNode frame) {
+        if (!muted) {
+            link.send(frame.put("sending_ts_ms", context.clock().fromTrue(loop.wallMicros()) / 1_000));
+        }
+    }
 }

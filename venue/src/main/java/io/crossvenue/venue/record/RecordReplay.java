@@ -34,7 +34,8 @@ public final class RecordReplay {
 
     private final Context context;
     private final FinishedChildren finished;
-    private final Account account; private final Witness witness;
+    private final Account account;
+    private final Witness witness;
 
     /** By arrival, twice the contract, plus 1 for a buy. A correction's line gives neither. */
     private final IntArrayList sides = new IntArrayList();
@@ -48,23 +49,24 @@ public final class RecordReplay {
     private long lastFill;
 
     /** Hears of each child and fill, for a protocol that keeps a store of its own. */
-public interface Witness {
-default void arrived(VenueChild child) {}
+    public interface Witness {
+        default void arrived(VenueChild child) {}
 
-default void lost(VenueChild child) {}
+        default void lost(VenueChild child) {}
 
-default void traded(VenueChild child, VenueFill fill) {}
-}
+        default void traded(VenueChild child, VenueFill fill) {}
+    }
 
-/** Adds the children that had finished to {@code finished}, and books all that moved money in the account. */
-    public RecordReplay(Context context, Disk.File file, FinishedChildren finished, Account account, Witness witness) { this.witness = witness;
+    /** Adds the children that had finished to {@code finished}, and books all that moved money in the account. */
+    public RecordReplay(Context context, Disk.File file, FinishedChildren finished, Account account, Witness witness) {
+        this.witness = witness;
         this.account = account;
         this.context = context;
         this.finished = finished;
         if (file.size() > 0) {
             read(file);
         }
-interrupted().stream().filter(child -> child.history().filled() == 0).forEach(witness::lost);
+        interrupted().stream().filter(child -> child.history().filled() == 0).forEach(witness::lost);
     }
 
     /** Children that were on their way to the engine, or whose last lines were not written. */
@@ -167,7 +169,8 @@ interrupted().stream().filter(child -> child.history().filled() == 0).forEach(wi
         VenueChild child = new VenueChild(
                 lastArrival, text(line, "session"), VenueChild.NO_CONNECTION, order, context.contract(order.symbol()));
         child.history().enter(atMicros);
-        unfinished.put(lastArrival, child); witness.arrived(child);
+        unfinished.put(lastArrival, child);
+        witness.arrived(child);
         sides.addInt(2 * child.contract() + (order.buy() ? 1 : 0));
     }
 
@@ -176,7 +179,8 @@ interrupted().stream().filter(child -> child.history().filled() == 0).forEach(wi
         lastFill = fill.number();
         VenueChild child = child(line);
         child.history().add(fill);
-        finished.traded(child, fill); witness.traded(child, fill);
+        finished.traded(child, fill);
+        witness.traded(child, fill);
         account.book(child.contract(), child.order().buy(), fill);
     }
 
@@ -238,7 +242,9 @@ interrupted().stream().filter(child -> child.history().filled() == 0).forEach(wi
             Reason why = reason.equals(RecordFormat.of(Reason.REQUESTED)) ? Reason.REQUESTED : Reason.NONE;
             child.history().end(Reply.State.valueOf(status.toUpperCase(Locale.ROOT)), why, atMicros);
             finished.add(child);
-        } else { witness.lost(child); }
+        } else {
+            witness.lost(child);
+        }
     }
 
     private VenueChild child(JsonNode line) {

@@ -71,8 +71,10 @@ public final class Recorder {
         line("state", () -> {
             json.writeStringField("finality", RecordFormat.of(settings.finality()));
             json.writeStringField("expiry", RecordFormat.of(settings.expiry()));
-            if (settings.protocol() == VenueSettings.Protocol.KALSHI) { json.writeBooleanField("forgetsRejects", true); }
-Latency latency = settings.latencyMs();
+            if (settings.protocol() == VenueSettings.Protocol.KALSHI) {
+                json.writeBooleanField("forgetsRejects", true);
+            }
+            Latency latency = settings.latencyMs();
             writeMicros("feedLagMicros", latency.median() + settings.feedLagMs() + settings.feedEveryMs());
             writeMicros("statusLagMicros", settings.statusLagMs());
             writeMicros("roundTripMicros", 2 * latency.p99() + settings.reportLagMs());

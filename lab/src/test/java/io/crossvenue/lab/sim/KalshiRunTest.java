@@ -1,0 +1,76 @@
+package io.crossvenue.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.lab.audit.Report;
+import io.crossvenue.lab.policy.Policy;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Simulated runs in which alder and cedar speak Kalshi's protocol to the real adapter. */
+class KalshiRunTest {
+    @TempDir
+    Path folder;
+
+    @Test
+    void everyPromiseHoldsThroughTheVenuesEventsAndAFailoverOnTwoShards() throws IOException {
+        Report report = run("cluster.shards=2", "durationSec=12", """
+        events=[{atSec: 1, do: kill, target: leader, forSec: 1}, {atSec: 3, do: venueCut, venue: alder, forSec: 1},
+        {atSec: 4, do: feedGap, venue: cedar}, {atSec: 5, do: venueStall, venue: cedar, forSec: 1},
+        {atSec: 6, do: resend, venue: all}, {atSec: 7, do: venueHalt, venue: alder, forSec: 1},
+        {atSec: 8, do: feedFreeze, venue: cedar, forSec: 1.5}, {atSec: 10, do: close, contract: C1}]""");
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(ofAlder("fill")).anyMatch(fill -> !fill.get("size").isIntegralNumber());
+        assertThat(ofAlder("order"))
+                .map(order -> order.get("session").asText())
+                .containsOnly("CROSSVENUE-0", "CROSSVENUE-1");
+    }
+
+    @Test
+    void aChildThatIsHeldUpForSecondsIsShutOut() throws IOException {
+        run("events=[{atSec: 2, do: faults, venue: alder, set: {lateOrder: 1, lateMs: [3000, 3000]}, forSec: 0.5}]");
+        Map<String, Long> readAt = ofAlder("order").stream()
+                .collect(Collectors.toMap(
+                        order -> order.get("id").asText(),
+                        order -> order.get("t").asLong()));
+
+        assertThat(ofAlder("answered"))
+                .filteredOn(first -> first.get("t").asLong()
+                                - readAt.getOrDefault(first.get("id").asText(), 0L)
+                        > 3_000_000)
+                .map(first -> first.get("id"))
+                .hasSizeGreaterThan(3)
+                .isSubsetOf(ofAlder("done").stream()
+                        .filter(end -> end.get("status").asText().equals("rejected"))
+                        .map(end -> end.get("id"))
+                        .toList());
+    }
+
+    private Report run(String... sets) {
+        String[] all = Stream.concat(
+                        Stream.of("venues.alder.protocol=kalshi", "venues.cedar.protocol=kalshi"), Stream.of(sets))
+                .toArray(String[]::new);
+        return Runs.run(Setup.plain(Runs.campaign(all), Policy.STANDARD), folder)
+                .report();
+    }
+
+    private List<JsonNode> ofAlder(String event) throws IOException {
+        return new ObjectMapper()
+                        .readerFor(JsonNode.class)
+                        .<JsonNode>readValues(
+                                folder.resolve("venues/alder.jsonl").toFile())
+                        .readAll()
+                        .stream()
+                        .filter(line -> line.get("event").asText().equals(event))
+                        .toList();
+    }
+}
