@@ -9,7 +9,7 @@
 A wait has a reason, a size, what it wants, what it holds and an end. `Routing` carries the steps out, and `Waits` carries out every wait. `OrderTime` is the one time budget.
 
 A leg that waits for colleagues is still left out of later plans until they have gone. Planning it anew at each look would be more uniform, but each such plan tries up to a hundred splits.
-Orders that wait for a doubt or a venue are still all planned again every few milliseconds.
+[One queue for each side](crowds.md) says when a waiting order is planned again.
 
 ## Time that ran out
 With `orders.workForMs=400`, orders in `price-run` ended short while near venues had size.
@@ -59,11 +59,9 @@ The later order was planned at once, and claimed all the dearer size. The earlie
 
 Now a child that falls short has the earlier orders that hold size on its book planned first (`WaitingHolders`). That costs each of them at most one plan for each such child.
 We did not build the wider rule, that every earlier order which waits is planned before any later one takes. In a burst its work would grow with the square of the orders.
+[One queue for each side](crowds.md) has since replaced `WaitingHolders`.
 
 ## What is still open
-**A lost turn.** If the held size leaves the feed instead, a later order can still take the next best size before the earlier one's next look, which is usually within 3 ms.
-`SharedLevelTest` has a marked test. One queue for each side of a contract, served oldest first, would close the gap.
-
 **Holds that the audit cannot see.** The rules let an earlier order hold size while it waits, and then not take it. No venue's record shows a hold, so the audit reports the later order as `price-passed-over`.
 The audit [now works out who could hold](holds-in-the-audit.md).
 

@@ -42,13 +42,18 @@ class CrowdTest {
 
     @ParameterizedTest
     @ValueSource(ints = {100, 2_000})
-    void whenTheWaitEndsTheWholeCrowdGoesAtOnce(int orders) {
+    void whenTheWaitEndsTheWholeCrowdGoesDownTheBookAtOnce(int orders) {
         List<Long> crowd = awaitABrokenFeed(orders);
+        shard.a.asks(5_100, 50L * orders);
+        shard.a.asks(5_200, 50L * orders);
 
         shard.market.feed("B").reset(0, Book.State.OPEN);
         shard.waitMillis(5);
 
-        assertThat(crowd).allMatch(order -> pricesOf(order).equals(List.of(5_100)));
+        assertThat(crowd.subList(0, orders / 2))
+                .allMatch(order -> pricesOf(order).equals(List.of(5_100)));
+        assertThat(crowd.subList(orders / 2, orders))
+                .allMatch(order -> pricesOf(order).equals(List.of(5_200)));
         assertThat(plans()).isLessThanOrEqualTo(3L * orders);
     }
 
@@ -73,6 +78,24 @@ class CrowdTest {
         assertThat(timid).allMatch(order -> pricesOf(order).isEmpty());
         assertThat(pricesOf(latest)).isEmpty();
         assertThat(plans() - before).isLessThanOrEqualTo(6);
+    }
+
+    @Test
+    void aLegThatWaitsForAColleagueKeepsItsTurnWhenItsSizeLeavesTheFeed() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_200, 100);
+        shard.submit(TestOrders.on("A", terms(Side.SELL, 1, 4_900, TimeInForce.GTC)));
+        shard.a.reports(ChildState.WORKING, 0);
+        shard.a.asks(4_900, 1);
+        shard.a.feedCatchesUp();
+        long earlier = shard.buy(TimeInForce.IOC);
+        assertThat(shard.a.cancels).hasSize(1);
+
+        shard.a.asks(5_000, 0);
+        long later = shard.buy(TimeInForce.IOC);
+
+        assertThat(pricesOf(earlier)).containsExactly(5_200);
+        assertThat(pricesOf(later)).isEmpty();
     }
 
     /** Each order waits for B's cheaper offer to be shown again, and holds 100 on A meanwhile. */

@@ -54,6 +54,8 @@ final class SideQueue {
         /** Its last plan saw these and left them, so they are no reason to plan it again. */
         List<Opening> declined = List.of();
 
+        boolean displaced;
+
         Waiter(Order order) {
             this.order = order;
         }
@@ -91,7 +93,10 @@ final class SideQueue {
                     those.sizes.merge(order.number(), level.size(), Long::sum);
                     those.total += level.size();
                     waiter.held.add(at);
-                    dearest = Math.max(dearest, netCost(at.book, at.price));
+                    // A leg for which colleagues are leaving is not given up for a cheaper one.
+                    if (wait.reason() != PlanStep.Reason.COLLEAGUES_LEAVING) {
+                        dearest = Math.max(dearest, netCost(at.book, at.price));
+                    }
                 }
             }
             if (Offer.size(wait.held()) < wait.size()) {
@@ -104,7 +109,8 @@ final class SideQueue {
         waiter.declined = openings(waiter.costToBeat);
     }
 
-    void leave(long order) {
+    /** Returns whether some of the size that the order held was found gone. */
+    boolean leave(long order) {
         Waiter waiter = Objects.requireNonNull(waiters.remove(order));
         unindex(waiter);
         for (BookLevel at : waiter.held) {
@@ -113,6 +119,7 @@ final class SideQueue {
                 return those.sizes.isEmpty() ? null : those;
             });
         }
+        return waiter.displaced;
     }
 
     /** The oldest order that could use some of the size that is now free. */
@@ -158,6 +165,7 @@ final class SideQueue {
             while (those.total > left) {
                 Waiter newest = Objects.requireNonNull(waiters.get(those.sizes.lastKey()));
                 those.remove(newest.order.number());
+                newest.displaced = true;
                 unindex(newest);
                 index(newest, pastLimit(newest.order));
             }

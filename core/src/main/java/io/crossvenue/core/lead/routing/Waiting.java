@@ -29,7 +29,7 @@ final class Waiting {
      * @param place keeps the desk's orders from resting in the way. The leg's size is held under its id.
      * @param children those that have yet to leave
      */
-    record Way(Own place, long size, Set<String> children, long untilNs) {}
+    record Way(Own place, PlanStep.Wait leg, Set<String> children, long untilNs) {}
 
     boolean blockedAt(String venue) {
         return anyAt(blocked, venue);
@@ -42,7 +42,7 @@ final class Waiting {
     long blockedSize() {
         long size = 0;
         for (int i = 0; i < blocked.size(); i++) {
-            size += blocked.get(i).size;
+            size += blocked.get(i).leg.size();
         }
         return size;
     }

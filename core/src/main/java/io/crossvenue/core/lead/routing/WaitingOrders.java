@@ -10,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -67,12 +68,25 @@ final class WaitingOrders {
         return queue == null ? SideQueue.NOBODY : queue.firstBefore(taker, leg, served);
     }
 
-    /** The order has given up what it held, and is about to be planned. It keeps its places in the lines meanwhile. */
-    void lifted(Order order) {
-        queues.computeIfPresent(ContractSide.of(order), (key, queue) -> {
-            queue.leave(order.number());
-            return queue.isEmpty() ? null : queue;
-        });
+    /**
+     * The order is about to be planned, and keeps its places in the lines meanwhile. Returns whether some of the size
+     * that it held has gone.
+     */
+    boolean lifted(Order order) {
+        if (!contains(order.number())) {
+            return false;
+        }
+        ContractSide key = ContractSide.of(order);
+        SideQueue queue = Objects.requireNonNull(queues.get(key));
+        boolean displaced = queue.leave(order.number());
+        if (queue.isEmpty()) {
+            queues.remove(key);
+        }
+        return displaced;
+    }
+
+    boolean contains(long order) {
+        return !tickets.isEmpty() && tickets.containsKey(order);
     }
 
     /** Call it after each decision, with the order as that left it and the waits that are to be looked after. */
@@ -101,12 +115,15 @@ final class WaitingOrders {
                 .join(order, waits);
         List<Line> joined = new ArrayList<>(2);
         for (PlanStep.Wait wait : waits) {
+            if (wait.reason() == PlanStep.Reason.COLLEAGUES_LEAVING) {
+                continue; // The last of them to leave wakes the order.
+            }
             if (wait.wanted().isEmpty()) {
                 joined.add(new Line(wait.reason(), key, "", 0));
             }
             for (Offer leg : wait.wanted()) {
                 joined.add(
-                        wait.reason() == PlanStep.Reason.VENUE_BUSY
+                        wait.reason() == PlanStep.Reason.VENUE_BUSY && !liquidity.ready(leg.book())
                                 ? new Line(wait.reason(), null, leg.venue(), 0)
                                 : new Line(
                                         wait.reason(),

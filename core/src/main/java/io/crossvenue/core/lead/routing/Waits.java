@@ -16,7 +16,7 @@ import java.util.function.Predicate;
 /**
  * Carries out the waits of orders' plans. Each claims what it will take, so that waiting loses it nothing to later
  * orders, and has its order planned again in time. A wait goes on only if the next plan asks for it again, except that
- * a leg waits for colleagues until they have left or its time is up.
+ * a leg waits for colleagues until they have left, its size has gone or its time is up.
  */
 final class Waits {
     /** An order that never expires may wait for ever, which no clock can count to. */
@@ -53,12 +53,12 @@ final class Waits {
         if (waiting.sinceNs != OrderWork.NEVER) {
             liquidity.own(order.key().contract()).release(owner(order));
             liquidity.queues.leaveAll(order.number());
-            queued.lifted(order);
         }
+        boolean displaced = queued.lifted(order);
         waiting.inVain.removeIf(way -> way.children().isEmpty());
         waiting.blocked.removeIf(way -> {
-            boolean clear = way.children().isEmpty();
-            boolean late = !clear && time.nowNs() - way.untilNs() >= 0;
+            boolean late = !way.children().isEmpty() && time.nowNs() - way.untilNs() >= 0;
+            boolean clear = way.children().isEmpty() || (displaced && !late && !all);
             if (!all && !clear && !late) {
                 return false;
             }
@@ -82,7 +82,7 @@ final class Waits {
         String id = order.id() + "/" + leg.venue();
         openCleared(order, work.waiting, leg.venue()::equals);
         Own place = new Own(order.number(), id, leg.venue(), terms.yesSide(), leg.childYesPrice(terms), false);
-        Waiting.Way way = new Waiting.Way(place, wait.size(), new HashSet<>(), time.nowNs() + wait.forNs());
+        Waiting.Way way = new Waiting.Way(place, wait, new HashSet<>(), time.nowNs() + wait.forNs());
         liquidity.own(order.key().contract()).add(place);
         liquidity.holdWhileWaiting(id, order, leg);
         work.waiting.blocked.add(way);
@@ -101,10 +101,11 @@ final class Waits {
             }
             doubts |= wait.reason() == PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT;
         }
-        queued.planned(order, watched);
         if (watched.isEmpty()) {
             waiting.sinceNs = OrderWork.NEVER;
         }
+        waiting.blocked.forEach(way -> watched.add(way.leg()));
+        queued.planned(order, watched);
         if (!doubts) {
             waiting.doubtsSinceNs = OrderWork.NEVER;
         } else if (waiting.doubtsSinceNs == OrderWork.NEVER) {

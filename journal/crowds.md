@@ -1,0 +1,30 @@
+# One queue for each side of a contract
+
+## The problem
+Every order that waited for a doubt or a venue was planned again every 3 ms, and less often as more waited. That had two faults.
+
+- **A wrong answer.** If the size that an order held left the feed, a new order could take the next best size before the next look. The earlier order then paid more, or ended short.
+- **A crowd fed itself.** Plans filled the thread, so more orders waited, and each was served later. `big-night` refused 14,000 to 23,000 orders.
+
+## The options
+| Option | Why not |
+|---|---|
+| Plan every earlier order that waits before each new one. | The work grows with the square of the crowd. |
+| Plan an order again whenever a level that it holds changes. | By our estimate, a level of the busiest contract changes 130 times a second, and each change would shift the holders of every dearer level. That is more plans than polling. It was not built. |
+| Give each reason for a wait its own cheap test of whether it still holds. | It would repeat the planner's rules in a second place. |
+
+## The design
+A hold keeps nothing from an earlier order, so a turn can be lost only when a later order *takes*. The check is made there. `Routing.planInTurn` plans the order, and asks the side's queue whether an
+earlier order could use any level of that plan. If so, that order is planned first, and the later one again. When a later order can take, the earlier one usually can too, and it leaves the queue. So the check costs about two plans for each order that it serves.
+
+`SideQueue` keeps the waiting orders by the net price that they need to beat: the dearest that they hold, or their limit. When a level no longer has all that is held of it, its newest holders go back to their limits, with no plan.
+
+`WaitingOrders` ends the waits without knowing their rules. Orders that wait for the same thing form a line, and a look plans only the first. If its wait is over, the next is planned.
+A look also plans four orders whose plans are over 25 ms old, for the causes that only a whole plan can see. That is what remains of polling, and it has a fixed budget.
+
+`CrowdTest` counts plans. While nothing can be served, 2,000 waiting orders cost no more than 100, and a crowd of either size needs at most three plans for each order.
+
+## What went wrong
+- The first version left out legs that wait for colleagues to step aside. They could lose their turn in the same way, and now join the queue too.
+- A leg on a venue where the order already waited for colleagues stood in that venue's line for messages, and could hold up the line.
+- Seed 191 of `BestSplitTest` failed, the only one of 3,000. The plans showed an older fault: a waiting order did not doubt the claim of a child that had overtaken another order's.
