@@ -1,3 +1,4 @@
+import { isOpen } from "../trade/words.js";
 import { get } from "./api.js";
 import { routers } from "./routers.js";
 import { savedKey } from "./session.js";
@@ -7,7 +8,12 @@ const RECONNECT_MS = 400;
 /** A router sends a heartbeat every second. */
 const SILENCE_MS = 4000;
 
-/** The trader's order updates, resumed from the last one on whichever router is chosen. */
+/** @typedef {import("./types.js").Order & {fillsBefore: number, correctionsBefore: number}} SmallUpdate */
+
+/**
+ * The trader's order updates, resumed from the last one on whichever router is chosen.
+ * Each has all of its order's trades, but only the children that have not settled.
+ */
 export class OrderStream {
   /** Whether everything up to now has been heard. */
   live = false;
@@ -16,6 +22,8 @@ export class OrderStream {
   #socket;
   #timer = 0;
   #listener;
+  /** @type {Map<string, Pick<import("./types.js").Order, "fills" | "corrections">>} of the open orders that have traded */
+  #trades = new Map();
 
   /** @param {{onOrder: (order: import("./types.js").Order) => void, onLiveChange: () => void}} listener */
   constructor(listener) {
@@ -28,6 +36,7 @@ export class OrderStream {
     const query = new URLSearchParams({
       live: "true",
       heartbeat: "true",
+      small: "true",
       ...(this.#cursor ? { cursor: this.#cursor } : {}),
     });
     this.#socket = openSocket(`/v1/stream?${query}`);
@@ -41,13 +50,23 @@ export class OrderStream {
     this.#expectMessage();
   }
 
-  /** @param {import("./types.js").Order & {cursor: string, live?: boolean, heartbeat?: boolean}} message */
+  /** @param {SmallUpdate & {cursor: string, live?: boolean, heartbeat?: boolean}} message */
   #hear(message) {
     this.#expectMessage();
     this.#cursor = message.cursor;
     if (message.heartbeat) return;
     if (message.live) this.#setLive(true);
-    else this.#listener.onOrder(message);
+    else this.#listener.onOrder(this.#withEarlierTrades(message));
+  }
+
+  /** @param {SmallUpdate} update */
+  #withEarlierTrades({ fillsBefore, correctionsBefore, ...order }) {
+    const earlier = this.#trades.get(order.orderId) ?? { fills: [], corrections: [] };
+    const fills = [...earlier.fills.slice(0, fillsBefore), ...order.fills];
+    const corrections = [...earlier.corrections.slice(0, correctionsBefore), ...order.corrections];
+    if (isOpen(order) && fills.length + corrections.length > 0) this.#trades.set(order.orderId, { fills, corrections });
+    else this.#trades.delete(order.orderId);
+    return { ...order, fills, corrections };
   }
 
   #expectMessage() {

@@ -53,7 +53,7 @@ export class Orders extends EventTarget {
       ...summary,
       at: old?.at ?? epochMillis(summary.createdAt),
       words: ` ${words.join(" ")} `.toLowerCase(),
-      split: tradedByVenue(children, summary.corrections),
+      split: tradedByVenue(fills, summary.corrections),
     };
     this.#byId.set(orderId, row);
     this.rows.splice(this.#placeOf(row), old ? 1 : 0, row);
@@ -111,15 +111,15 @@ export class Orders extends EventTarget {
 }
 
 /**
- * @param {import("../net/types.js").Child[]} children
+ * @param {import("../net/types.js").Fill[]} fills
  * @param {import("../net/types.js").Correction[]} corrections
  */
-function tradedByVenue(children, corrections) {
+function tradedByVenue(fills, corrections) {
   /** @type {Map<string, number>} */
   const sizes = new Map();
   const add = (/** @type {string} */ venue, /** @type {number} */ size) =>
     sizes.set(venue, (sizes.get(venue) ?? 0) + size);
-  for (const child of children) add(child.venue, child.filled);
+  for (const fill of fills) add(fill.venue, fill.size);
   for (const correction of corrections) add(correction.venue, sizeChange(correction));
   return [...sizes].filter(([, size]) => size > 0).map(([venue, size]) => ({ venue, size }));
 }

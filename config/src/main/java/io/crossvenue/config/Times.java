@@ -1,11 +1,16 @@
 package io.crossvenue.config;
 
+import java.util.regex.Pattern;
+
 import io.crossvenue.core.Refusal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
 
 /** Reads a time as users write it, in a request or in a sheet. */
 public final class Times {
+    private static final Pattern SPACE_FOR_T = Pattern.compile("(?<=^.{10}) ");
+    private static final Pattern OFFSET_WITHOUT_COLON = Pattern.compile("(?<=[+-]\\d\\d)(?=\\d\\d$)");
+
     private Times() {}
 
     /**
@@ -16,9 +21,7 @@ public final class Times {
     public static long micros(String field, String time, String quoted) {
         OffsetDateTime parsed;
         try {
-            // Databases and scripts write a space for the T, and an offset without its colon.
-            parsed = OffsetDateTime.parse(
-                    time.replaceFirst("(?<=^.{10}) ", "T").replaceFirst("(?<=[+-]\\d\\d)(?=\\d\\d$)", ":"));
+            parsed = OffsetDateTime.parse(standard(time));
         } catch (DateTimeException e) {
             throw new Refusal(
                     Refusal.Kind.INVALID,
@@ -27,5 +30,12 @@ public final class Times {
         Refusal.require(parsed.toEpochSecond() > 0, field + " is too far in the past");
         Refusal.require(parsed.getYear() < 9999, field + " is too far in the future");
         return parsed.toEpochSecond() * 1_000_000 + parsed.getNano() / 1_000;
+    }
+
+    /** Databases and scripts write a space for the T, and an offset without its colon. Programs seldom do either. */
+    private static String standard(String time) {
+        return time.endsWith("Z") && time.indexOf(' ') < 0
+                ? time
+                : OFFSET_WITHOUT_COLON.matcher(SPACE_FOR_T.matcher(time).replaceFirst("T")).replaceFirst(":");
     }
 }
