@@ -75,13 +75,13 @@ final class LeaderCalls {
         }
     }
 
-    LeaderCalls(Host host, Loop loop, int shard, ShardLinks links) {
+    LeaderCalls(Host host, Loop loop, int shard, int shards, ShardLinks links) {
         this.host = host;
         this.loop = loop;
         this.shard = shard;
         this.links = links;
         leaderlessSinceNs = loop.nowNs();
-        throttle = new Throttle(loop.nowNs());
+        throttle = new Throttle(loop.nowNs(), shards);
         overloaded = new Refusal(
                 Kind.FLOODED, "shard " + shard + " has more new orders than it can take, and you have had your share");
         floodRefusals = new FloodRefusals(
@@ -203,7 +203,7 @@ final class LeaderCalls {
         } else {
             remove(call);
             if (call.isSubmit()) {
-                throttle.taken(loop.nowNs() - call.sinceNs, loop.nowNs());
+                throttle.taken(loop.nowNs() - call.sinceNs, submits, loop.nowNs());
             }
             call.complete(notice);
         }

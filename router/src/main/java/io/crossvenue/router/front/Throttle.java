@@ -4,8 +4,11 @@ import io.crossvenue.core.Time;
 import io.crossvenue.router.RecentShares;
 
 /**
- * How many new orders one front may have with a leader that is shedding them. The rest are refused at the front, so that
- * the leader's thread is not spent on saying no. It limits nothing until the leader sheds, or once the flood has passed.
+ * How many new orders one front may have with an overloaded shard. The rest are refused at the front, so that the leader's
+ * thread is not spent on saying no. It limits nothing until the leader sheds an order, or every answer has been slow for seconds.
+ *
+ * <p>In a flood the window follows the delay of the answers. That keeps the whole path just short of full, wherever its
+ * narrowest place is, so the orders that are taken end promptly and refusals stay quick.
  *
  * <p>The window is narrower for a trader who has lately sent more than the others, and wider for one who has sent less.
  * Refused orders count too. Among hundreds of flooders, each gets no more through than a quiet trader sends.
@@ -13,27 +16,42 @@ import io.crossvenue.router.RecentShares;
 final class Throttle {
     static final long CALM_NS = 1_000 * Time.MILLIS;
 
-    /** A desk at its peak has fewer on one front, so a flood's window does not outlive it. */
+    /** The leader's shedding narrows the window no further. A desk at its peak has fewer orders on one front. */
     static final int WINDOW_MIN = 32;
 
-    /** Much delay is the network's or the disk's, which a narrower window than this does not shorten. */
-    static final int WINDOW_MIN_FOR_DELAY = 64;
+    /** Delay narrows it no further. */
+    static final int WINDOW_MIN_FOR_DELAY = 8;
 
-    /** So the window levels off where the leader sheds about one order in ten. */
-    private static final double GROWTH = 0.1;
+    /** Nor does delay keep one front from passing this many orders to all shards together. A cold cluster is slow at any rate. */
+    static final int LEAST_PER_SEC = 200;
 
-    /** The window also narrows with each answer that took this much longer than the quickest of late. */
-    static final long QUEUEING_NS = 20 * Time.MILLIS;
+    /** An answer that took this much longer than the quickest of late has queued somewhere. */
+    static final long QUEUEING_NS = 30 * Time.MILLIS;
 
     /** The quickest answer is remembered for one or two of these, so a disk that has slowed down becomes the norm. */
     static final long PERIOD_NS = 5_000 * Time.MILLIS;
 
-    /** Delay narrows the window only while this share of orders is refused, or a slow leader would stay throttled for good. */
-    private static final double MOSTLY = 2.0 / 3;
+    /** The path is jammed if no answer has been quicker than this for {@link #JAM_LASTS_NS}, while orders kept coming fast. */
+    static final long JAMMED_NS = 300 * Time.MILLIS;
 
-    /** The newest order's weight in that share. */
+    static final long JAM_LASTS_NS = 2_000 * Time.MILLIS;
+
+    /** Orders come fast at this many times the least rate. What a desk has saved up over an outage stays below it. */
+    private static final int FAST = 3;
+
+    /** Each answer moves the window by this much, so it levels off where half of them have queued. */
+    private static final double STEP = 0.1;
+
+    /** An answer that queued for long takes up to so many steps. So does any answer once the flood is ebbing. */
+    private static final double STEPS_MAX = 5;
+
+    /** Delay narrows the window only while this share of attempts is refused, or a slow leader would stay throttled for good. */
+    private static final double FLOODING_SHARE = 0.5;
+
+    /** The newest attempt's weight in that share. */
     private static final double WEIGHT = 0.01;
 
+    private final double leastPerNs;
     private RecentShares shares;
     private double refusedShare;
     private long periodBeganNs;
@@ -41,14 +59,19 @@ final class Throttle {
     private long quickestBeforeNs = LeaderCalls.PATIENCE_NS;
     private double window;
     private long refusedAtNs;
+    private boolean slow;
+    private long slowSinceNs;
+    private long offeredWhileSlow;
 
-    Throttle(long nowNs) {
+    Throttle(long nowNs, int shards) {
+        leastPerNs = LEAST_PER_SEC / 1e9 / shards;
         refusedAtNs = nowNs - CALM_NS;
         periodBeganNs = nowNs;
         shares = new RecentShares(nowNs);
     }
 
     boolean admits(String trader, int unanswered, long nowNs) {
+        offeredWhileSlow++;
         if (calm(nowNs)) {
             return true;
         }
@@ -65,22 +88,42 @@ final class Throttle {
     void shed(int unanswered, long nowNs) {
         if (calm(nowNs)) {
             shares = new RecentShares(nowNs);
-            window = unanswered + 1;
+            window = Math.max(WINDOW_MIN, unanswered + 1);
         }
-        window = Math.max(WINDOW_MIN, Math.min(window - 1, unanswered));
+        window = Math.max(Math.min(window, WINDOW_MIN), Math.min(window - 1, unanswered));
         refusedAtNs = nowNs;
     }
 
     /** Orders can also queue where the leader does not see them: in its sockets, for the log, or for this thread. */
-    void taken(long tookNs, long nowNs) {
+    void taken(long tookNs, int unanswered, long nowNs) {
+        if (jammed(tookNs, nowNs) && calm(nowNs)) {
+            shed(unanswered / 2, nowNs);
+        }
         if (nowNs - periodBeganNs >= PERIOD_NS) {
             periodBeganNs = nowNs;
             quickestBeforeNs = quickestNs;
             quickestNs = tookNs;
         }
         quickestNs = Math.min(quickestNs, tookNs);
-        boolean queued = refusedShare > MOSTLY && tookNs > Math.min(quickestNs, quickestBeforeNs) + QUEUEING_NS;
-        window += queued && window > WINDOW_MIN_FOR_DELAY ? -GROWTH : GROWTH;
+        double queued = (double) (tookNs - Math.min(quickestNs, quickestBeforeNs)) / QUEUEING_NS;
+        boolean flooding = refusedShare > FLOODING_SHARE;
+        if (queued <= 1) {
+            window += flooding ? STEP : STEPS_MAX * STEP;
+        } else if ((flooding || slow) && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) tookNs)) {
+            window -= Math.min(queued, STEPS_MAX) * STEP;
+        } else {
+            window += STEP;
+        }
+    }
+
+    private boolean jammed(long tookNs, long nowNs) {
+        if (!slow) {
+            slowSinceNs = nowNs;
+            offeredWhileSlow = 0;
+        }
+        slow = tookNs >= JAMMED_NS;
+        long lastedNs = nowNs - slowSinceNs;
+        return slow && lastedNs >= JAM_LASTS_NS && (double) offeredWhileSlow >= FAST * leastPerNs * (double) lastedNs;
     }
 
     boolean calm(long nowNs) {

@@ -147,7 +147,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
     final class ModelFront {
         private final Deque<Attempt> unread = new ArrayDeque<>();
-        private final Throttle throttle = new Throttle(0);
+        private final Throttle throttle = new Throttle(0, 1);
         private final FloodRefusals refusals =
                 new FloodRefusals(() -> nowNs, (task, delayNs) -> at(nowNs + delayNs, task), FloodModel.this::judge);
         private int unanswered;
@@ -201,7 +201,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
         leaderFreeNs = Math.max(leaderFreeNs, nowNs) + orderCostNs;
         at(leaderFreeNs, () -> {
             attempt.front.unanswered--;
-            attempt.front.throttle.taken(nowNs - sinceNs, nowNs);
+            attempt.front.throttle.taken(nowNs - sinceNs, attempt.front.unanswered, nowNs);
             attempt.order.end();
         });
     }

@@ -1,5 +1,11 @@
 package io.crossvenue.router.front;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
@@ -12,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ThrottleTest {
-    private final Throttle throttle = new Throttle(0);
+    private final Throttle throttle = new Throttle(0, 1);
 
     @Test
     void nothingIsHeldBackFromALeaderThatHasShedNothing() {
@@ -26,7 +32,7 @@ class ThrottleTest {
         assertThat(throttle.admits("ann", 98, 0)).isTrue();
         assertThat(throttle.admits("ann", 99, 0)).isFalse();
 
-        IntStream.range(0, 15).forEach(each -> throttle.taken(0, 0));
+        IntStream.range(0, 3).forEach(each -> throttle.taken(0, 0, 0));
 
         assertThat(throttle.admits("ann", 100, 0)).isTrue();
         assertThat(throttle.admits("ann", 101, 0)).isFalse();
@@ -35,17 +41,17 @@ class ThrottleTest {
     @Test
     void slowAnswersNarrowTheWindowUntilTheyAreTheNorm() {
         long slowNs = 2 * Throttle.QUEUEING_NS;
-        throttle.taken(Time.MILLIS, 0);
+        throttle.taken(Time.MILLIS, 0, 0);
         throttle.shed(200, 0);
         IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 200, 0));
-        IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, 0));
+        IntStream.range(0, 250).forEach(each -> throttle.taken(slowNs, 0, 0));
         assertThat(throttle.admits("ann", 145, 0)).isTrue();
         assertThat(throttle.admits("ann", 155, 0)).isFalse();
 
-        throttle.taken(slowNs, Throttle.PERIOD_NS);
+        throttle.taken(slowNs, 0, Throttle.PERIOD_NS);
         long laterNs = 2 * Throttle.PERIOD_NS;
         throttle.shed(50, laterNs);
-        IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, laterNs));
+        IntStream.range(0, 500).forEach(each -> throttle.taken(slowNs, 0, laterNs));
 
         assertThat(throttle.admits("ann", 95, laterNs)).isTrue();
         assertThat(throttle.admits("ann", 105, laterNs)).isFalse();
@@ -53,23 +59,60 @@ class ThrottleTest {
 
     @Test
     void aFarLeaderThatShedsNoMoreIsKeptBusy() {
-        throttle.taken(Time.MILLIS, 0);
+        throttle.taken(Time.MILLIS, 0, 0);
         throttle.shed(0, 0);
         IntStream.range(0, 500).forEach(each -> throttle.admits("ann", 200, 0));
-        IntStream.range(0, 1_000).forEach(each -> throttle.taken(2 * Throttle.QUEUEING_NS, 0));
+        IntStream.range(0, 1_000).forEach(each -> throttle.taken(250 * Time.MILLIS, 0, 0));
 
-        assertThat(throttle.admits("ann", Throttle.WINDOW_MIN_FOR_DELAY - 1, 0)).isTrue();
-        assertThat(throttle.admits("ann", Throttle.WINDOW_MIN_FOR_DELAY + 1, 0)).isFalse();
+        assertThat(throttle.admits("ann", Throttle.LEAST_PER_SEC / 4 - 1, 0)).isTrue();
+        assertThat(throttle.admits("ann", Throttle.LEAST_PER_SEC / 4 + 1, 0)).isFalse();
+    }
+
+    /** The path takes 1,000 orders a second, in 5 ms when it is empty. Its leader never sheds, since the queue is elsewhere. */
+    @Test
+    void aPathThatIsOfferedTwiceItsLimitStaysFullAndQuickAndIsOpenSoonAfterwards() {
+        Deque<Long> sentMillis = new ArrayDeque<>();
+        List<Long> tookMillis = new ArrayList<>();
+        long lastRefusalMillis = 0;
+        for (long millis = 0; millis < 40_000; millis++) {
+            boolean flood = millis >= 1_000 && millis < 31_000;
+            for (long orders = flood ? 2 : millis % 2; orders > 0; orders--) {
+                if (throttle.admits("ann", sentMillis.size(), millis * Time.MILLIS)) {
+                    sentMillis.add(millis);
+                } else {
+                    lastRefusalMillis = millis;
+                }
+            }
+            if (!sentMillis.isEmpty() && millis - sentMillis.element() >= 5) {
+                long took = millis - sentMillis.remove();
+                throttle.taken(took * Time.MILLIS, sentMillis.size(), millis * Time.MILLIS);
+                if (flood && millis >= 11_000) {
+                    tookMillis.add(took);
+                }
+            }
+        }
+
+        assertThat(tookMillis).hasSizeGreaterThan(19_000);
+        assertThat(Collections.max(tookMillis)).isLessThan(400);
+        assertThat(lastRefusalMillis).isLessThan(32_000);
+    }
+
+    @Test
+    void slowAnswersToADesksUsualOrdersAreNoFlood() {
+        for (long millis = 0; millis < 10_000; millis += 5) {
+            assertThat(throttle.admits("ann", 400, millis * Time.MILLIS)).isTrue();
+            throttle.taken(2_000 * Time.MILLIS, 400, millis * Time.MILLIS);
+        }
     }
 
     @Test
     void aSlowLeaderThatShedsNoMoreIsSoonGivenAllOfADesksOrders() {
-        throttle.taken(Time.MILLIS, 0);
+        throttle.taken(Time.MILLIS, 0, 0);
         throttle.shed(0, 0);
         int unanswered = 0;
         for (long millis = 0; millis < 3_000; millis += 100) {
             long nowNs = millis * Time.MILLIS;
-            IntStream.range(0, unanswered).forEach(each -> throttle.taken(100 * Time.MILLIS, nowNs));
+            IntStream.range(0, unanswered).forEach(each -> throttle.taken(100 * Time.MILLIS, 0, nowNs));
             unanswered = 0;
             for (int order = 0; order < 40; order++) {
                 unanswered += throttle.admits("ann", unanswered, nowNs) ? 1 : 0;
