@@ -21,7 +21,16 @@ final class BearerKey {
     /** The Authorization header, if it holds a key. */
     static @Nullable String header(HttpServerRequest request) {
         String header = request.getHeader(HttpHeaders.AUTHORIZATION);
-        return header != null && header.regionMatches(true, 0, SCHEME, 0, SCHEME.length()) ? header : null;
+        return header != null && holdsKey(header) ? header : null;
+    }
+
+    static boolean holdsKey(String header) {
+        return header.regionMatches(true, 0, SCHEME, 0, SCHEME.length());
+    }
+
+    /** The key in a header that holds one. */
+    static String in(String header) {
+        return header.substring(SCHEME.length()).strip();
     }
 
     /** Its time does not tell where they differ, because behind a proxy traders share connections. */
@@ -39,7 +48,7 @@ final class BearerKey {
     static String of(HttpServerRequest request) {
         String header = header(request);
         if (header != null) {
-            return header.substring(SCHEME.length()).strip();
+            return in(header);
         }
         return request.headers().getAll("sec-websocket-protocol").stream()
                 .flatMap(offers -> Stream.of(offers.split(",")))

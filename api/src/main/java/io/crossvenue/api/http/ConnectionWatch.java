@@ -29,6 +29,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     private final Patience patience;
     private final ReadClock.Line line;
     private final RequestFeed feed;
+    private final QuickSubmits submits;
     /** The trader whose key the connection showed first, or empty. */
     private String owner = "";
 
@@ -55,12 +56,13 @@ final class ConnectionWatch implements RequestFeed.Listener {
                 new Patience(Duration.ofSeconds(10), Duration.ofSeconds(300), Duration.ofSeconds(20));
     }
 
-    private ConnectionWatch(Channel channel, Loop loop, Capacity capacity, Patience patience, ReadClock.Line line) {
+    private ConnectionWatch(Channel channel, Loop loop, Capacity capacity, ReadClock.Line line, QuickSubmits submits) {
+        this.submits = submits;
         this.line = line;
         this.channel = channel;
         this.loop = loop;
         this.capacity = capacity;
-        this.patience = patience;
+        patience = capacity.patience();
         feed = new RequestFeed(
                 channel,
                 loop,
@@ -70,8 +72,8 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    static void start(Channel channel, Loop loop, Capacity capacity, ReadClock readClock) {
-        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, capacity.patience(), readClock.line());
+    static void start(Channel channel, Loop loop, Capacity capacity, ReadClock readClock, QuickSubmits submits) {
+        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, readClock.line(), submits);
         channel.attr(KEY).set(watch);
         watch.feed.start();
         watch.allow(watch.patience.first);
@@ -86,11 +88,24 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** The hash of the request's key. A connection seldom changes its key, so the last hash is kept. */
     String keyHash(HttpServerRequest request) {
         String header = BearerKey.header(request);
-        if (header == null || authorization == null || !BearerKey.same(header, authorization)) {
-            keyHash = Keys.hash(BearerKey.of(request));
+        return header == null ? Keys.hash(BearerKey.of(request)) : keyHash(header);
+    }
+
+    private String keyHash(String header) {
+        if (authorization == null || !BearerKey.same(header, authorization)) {
+            keyHash = Keys.hash(BearerKey.in(header));
             authorization = header;
         }
         return keyHash;
+    }
+
+    /** Only the gate admits a connection, so its first request with a key goes that way. */
+    @Override
+    public @Nullable Runnable quickly(PlainRequests.Submit submit) {
+        Trader trader = giveBack != null && BearerKey.holdsKey(submit.authorization())
+                ? submits.traderWith(keyHash(submit.authorization()))
+                : null;
+        return trader == null ? null : () -> submits.serve(this, trader, submit, feed::answer);
     }
 
     /** Of the request whose last byte has just been passed on. */

@@ -1,5 +1,16 @@
 package io.crossvenue.api.http;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+
+import io.netty.buffer.ByteBufAllocator;
+
 import io.crossvenue.api.json.JsonOut;
 import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
@@ -13,6 +24,10 @@ record HttpAnswer(int status, String contentType, Buffer body) {
     private static final CharSequence NO_STORE = HttpHeaders.createOptimized("no-store");
     private static final CharSequence CONTENT_TYPE_OPTIONS = HttpHeaders.createOptimized("x-content-type-options");
     private static final CharSequence NO_SNIFF = HttpHeaders.createOptimized("nosniff");
+    private static final int LENGTH_BYTES_MAX = 14;
+    private static final Map<Kind, byte[]> HEADS = new ConcurrentHashMap<>();
+
+    private record Kind(int status, String contentType) {}
 
     static <T> HttpAnswer json(int status, T value, JsonOut.Shape<T> shape) {
         return new HttpAnswer(status, JSON, JsonOut.render(value, shape));
@@ -35,14 +50,32 @@ record HttpAnswer(int status, String contentType, Buffer body) {
     }
 
     void writeHead(HttpServerResponse response) {
-        MultiMap headers = response.setStatusCode(status).headers();
-        headers.set(HttpHeaders.CACHE_CONTROL, NO_STORE).set(CONTENT_TYPE_OPTIONS, NO_SNIFF);
+        headers(response.setStatusCode(status).headers()::set);
+    }
+
+    /** As {@link #send} would put it on the wire. */
+    ByteBuf encode(ByteBufAllocator buffers) {
+        byte[] head = HEADS.computeIfAbsent(new Kind(status, contentType), unused -> headUpToLength());
+        ByteBuf out = buffers.directBuffer(head.length + LENGTH_BYTES_MAX + body.length()).writeBytes(head);
+        ByteBufUtil.writeAscii(out, body.length() + "\r\n\r\n");
+        return out.writeBytes(((BufferInternal) body).getByteBuf());
+    }
+
+    private byte[] headUpToLength() {
+        StringBuilder head = new StringBuilder("HTTP/1.1 " + HttpResponseStatus.valueOf(status) + "\r\n");
+        headers((name, value) -> head.append(name).append(": ").append(value).append("\r\n"));
+        return head.append("content-length: ").toString().getBytes(StandardCharsets.US_ASCII);
+    }
+
+    private void headers(BiConsumer<CharSequence, CharSequence> header) {
+        header.accept(HttpHeaders.CACHE_CONTROL, NO_STORE);
+        header.accept(CONTENT_TYPE_OPTIONS, NO_SNIFF);
         if (!contentType.isEmpty()) {
-            headers.set(HttpHeaders.CONTENT_TYPE, contentType);
+            header.accept(HttpHeaders.CONTENT_TYPE, contentType);
         }
         switch (status) {
-            case 401 -> headers.set("www-authenticate", "Bearer");
-            case 429, 503 -> headers.set("retry-after", "1");
+            case 401 -> header.accept("www-authenticate", "Bearer");
+            case 429, 503 -> header.accept("retry-after", "1");
             default -> {}
         }
     }

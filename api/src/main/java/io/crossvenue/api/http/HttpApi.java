@@ -1,5 +1,9 @@
 package io.crossvenue.api.http;
 
+import io.vertx.core.http.HttpHeaders;
+
+import java.util.concurrent.TimeUnit;
+
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.metrics.Metrics;
@@ -52,10 +56,17 @@ public final class HttpApi implements AutoCloseable {
 
     private volatile @Nullable BookFeed books;
 
-    private record Server(ContextInternal context, HttpServer http) {
+    private record Server(ContextInternal context, HttpServer http, QuickSubmits submits) {
         /** A server belongs to the loop on which it is told to listen. */
         Future<HttpServer> listen() {
             return context.succeededFuture().compose(unused -> http.listen());
+        }
+
+        Future<Void> shutDown() {
+            return context.succeededFuture()
+                    .compose(unused -> Future.fromCompletionStage(submits.stop(), context))
+                    .timeout(DRAIN.toMillis(), TimeUnit.MILLISECONDS)
+                    .transform(unused -> http.shutdown(DRAIN));
         }
     }
 
@@ -83,7 +94,7 @@ public final class HttpApi implements AutoCloseable {
         parts.capacity().report(parts.metrics());
         for (int i = 0; i < loops; i++) {
             await(vertx.deployVerticle(context -> {
-                servers.add(new Server((ContextInternal) context, server(context, parts)));
+                servers.add(server((ContextInternal) context, parts));
                 return Future.succeededFuture();
             }));
         }
@@ -112,8 +123,8 @@ public final class HttpApi implements AutoCloseable {
         return servers.get(0).http().actualPort();
     }
 
-    private HttpServer server(Context context, Parts parts) {
-        ApiThread apiThread = parts.apiThreads().apply(((ContextInternal) context).nettyEventLoop());
+    private Server server(ContextInternal context, Parts parts) {
+        ApiThread apiThread = parts.apiThreads().apply(context.nettyEventLoop());
         apiThreads.add(apiThread);
         BookFeed feed = Objects.requireNonNullElseGet(books, () -> new BookFeed(apiThread));
         books = feed;
@@ -121,14 +132,16 @@ public final class HttpApi implements AutoCloseable {
         Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler =
                 routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins, feed);
-        return vertx.createHttpServer(options(address))
-                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity()))
+        QuickSubmits submits = new QuickSubmits(apiThread, parts.capacity().requests(), new Workers(context), parts.metrics());
+        HttpServer http = vertx.createHttpServer(options(address))
+                .connectionHandler(connection -> admit(connection, apiThread, parts.capacity(), submits))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
                 .exceptionHandler(HttpApi::connectionFailed)
                 .requestHandler(request -> {
                     ConnectionWatch.of(request).requested();
                     handler.handle(request);
                 });
+        return new Server(context, http, submits);
     }
 
     private static HttpServerOptions options(Address address) {
@@ -152,9 +165,9 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity) {
+    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity, QuickSubmits submits) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, apiThread.readClock());
+        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, apiThread.readClock(), submits);
     }
 
     private static void connectionFailed(Throwable failure) {
@@ -174,7 +187,7 @@ public final class HttpApi implements AutoCloseable {
                                 "the headers are longer than " + HttpServerOptions.DEFAULT_MAX_HEADER_SIZE
                                         + " bytes or " + RequestFeed.HEADER_LINES_MAX + " lines")
                         : new Problem(RefusalCode.INVALID, "the request is not valid HTTP");
-        problem.answer().send(request.response());
+        problem.answer().send(request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE));
         request.connection().close();
     }
 
@@ -186,7 +199,7 @@ public final class HttpApi implements AutoCloseable {
         }
         transport.stopAccepting();
         Future.join(servers.stream()
-                        .map(server -> server.http().shutdown(DRAIN))
+                        .map(Server::shutDown)
                         .toList())
                 .transform(unused -> vertx.close())
                 .await();

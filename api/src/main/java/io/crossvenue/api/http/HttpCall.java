@@ -108,13 +108,12 @@ final class HttpCall {
         }
     }
 
-    /** Runs work that would hold up the loop on another thread. The result comes back on the loop. */
     <T> CompletableFuture<T> offLoop(Callable<T> work) {
-        return ((HttpServerRequestInternal) request)
-                .context()
-                .executeBlocking(work, false)
-                .toCompletionStage()
-                .toCompletableFuture();
+        return workers().run(work);
+    }
+
+    Workers workers() {
+        return new Workers(((HttpServerRequestInternal) request).context());
     }
 
     private RoutingContext routed() {

@@ -1,5 +1,8 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.call.Timing;
+
 import io.crossvenue.api.json.Explanation;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.OrderJson;
@@ -19,6 +22,9 @@ import java.util.function.Supplier;
 
 /** Sending, changing and reading orders. */
 final class OrderCalls {
+    /** The id of the operation. */
+    static final String SUBMIT = "submitOrder";
+
     private static final int PAGE = 100;
     private static final int NOTE_LENGTH_MAX = 500;
 
@@ -28,15 +34,19 @@ final class OrderCalls {
         this.front = front;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
     CompletableFuture<HttpAnswer> submit(HttpCall call) {
-        JsonFields body = call.body(OrderJson.ORDER_FIELDS);
-        OrderKey key = OrderJson.key(call.trader().name(), body);
+        return submit(call.trader(), call.bytes(), call.timing(), call.workers());
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    CompletableFuture<HttpAnswer> submit(Trader trader, byte[] json, Timing timing, Workers workers) {
+        JsonFields body = JsonFields.parse(json, OrderJson.ORDER_FIELDS);
+        OrderKey key = OrderJson.key(trader.name(), body);
         Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
-        return front.submit(key, terms, call.timing())
+        return front.submit(key, terms, timing)
                 // A failure that passed through a stage would be given a stack trace, and a flood is mostly refusals.
                 .handle((accepted, failure) -> failure == null
-                        ? answer(call, submitStatus(accepted), accepted.order())
+                        ? answer(workers, submitStatus(accepted), accepted.order())
                         : Problem.of(failure).answer().now())
                 .thenCompose(answer -> answer);
     }
@@ -47,7 +57,7 @@ final class OrderCalls {
 
     CompletableFuture<HttpAnswer> explain(HttpCall call) {
         return front.order(call.trader(), named(call))
-                .thenCompose(order -> written(call, List.of(order), () -> HttpAnswer.ok(order, Explanation::write)));
+                .thenCompose(order -> written(call.workers(), List.of(order), () -> HttpAnswer.ok(order, Explanation::write)));
     }
 
     CompletableFuture<HttpAnswer> cancel(HttpCall call) {
@@ -123,17 +133,21 @@ final class OrderCalls {
     }
 
     static CompletableFuture<HttpAnswer> answer(HttpCall call, int status, Order order) {
-        return written(call, List.of(order), () -> HttpAnswer.json(status, order, OrderJson::order));
+        return answer(call.workers(), status, order);
+    }
+
+    private static CompletableFuture<HttpAnswer> answer(Workers workers, int status, Order order) {
+        return written(workers, List.of(order), () -> HttpAnswer.json(status, order, OrderJson::order));
     }
 
     private static CompletableFuture<HttpAnswer> answer(HttpCall call, Front.Page page) {
-        return written(call, page.orders(), () -> HttpAnswer.ok(page, OrderJson::page));
+        return written(call.workers(), page.orders(), () -> HttpAnswer.ok(page, OrderJson::page));
     }
 
     private static CompletableFuture<HttpAnswer> written(
-            HttpCall call, List<Order> orders, Supplier<HttpAnswer> writer) {
+            Workers workers, List<Order> orders, Supplier<HttpAnswer> writer) {
         return OrderParts.heavy(orders)
-                ? call.offLoop(writer::get)
+                ? workers.run(writer::get)
                 : writer.get().now();
     }
 }

@@ -1,5 +1,8 @@
 package io.crossvenue.api.http;
 
+import io.netty.buffer.ByteBufHolder;
+import io.netty.buffer.DefaultByteBufHolder;
+
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
@@ -62,6 +65,7 @@ final class RequestFeed {
     private final UnreadInput input;
     private final HeldClient held;
     private final Listener listener;
+    private final PlainRequests plain = new PlainRequests();
     private final Bytes bytes = new Bytes();
     private final Messages messages = new Messages();
     private final List<ChannelHandler> handlers = List.of(new Resets(), bytes, messages);
@@ -82,6 +86,10 @@ final class RequestFeed {
 
     private boolean stuck;
     private boolean feeding;
+
+    /** Whether the decoder or Vert.x has been given anything since it last heard that a read had ended. */
+    private boolean decoderFed;
+
     private boolean farewell;
     private boolean reset;
     private boolean halfClosed;
@@ -101,12 +109,22 @@ final class RequestFeed {
 
         /** No answer will reach the client any more. */
         void gone();
+
+        /** What serves this submit in place of Vert.x, and then calls {@link #answer}; null if it must be decoded after all. */
+        @Nullable Runnable quickly(PlainRequests.Submit submit);
     }
 
     /** In place of a message: the request that is being read has waited for the router. */
     private static final Object HELD = new Object();
 
     private record Decoded(Object message, ReadClock.Span span) {}
+
+    /** A whole answer that needs no encoder. */
+    private static final class Encoded extends DefaultByteBufHolder {
+        Encoded(ByteBuf answer) {
+            super(answer);
+        }
+    }
 
     RequestFeed(Channel channel, Loop loop, ReadClock.Line line, UnreadInput input, Listener listener) {
         this.channel = channel;
@@ -134,6 +152,11 @@ final class RequestFeed {
         OptionalLong begunNs = held.sinceNs();
         ReadClock.Span span = Objects.requireNonNull(passed);
         return begunNs.isPresent() ? line.next(span, begunNs.getAsLong()) : line.next(span);
+    }
+
+    /** For a request that Vert.x has not seen. It passes Vert.x's handlers all the same, so that the connection does not look idle. */
+    void answer(HttpAnswer answer) {
+        channel.writeAndFlush(new Encoded(answer.encode(channel.alloc())));
     }
 
     boolean gone() {
@@ -198,7 +221,10 @@ final class RequestFeed {
         feeding = true;
         try {
             while (channel.isOpen() && (inBody || !(answering || (leavingBytes >= 0 && !gone))) && step(decoder)) {}
-            decoder.fireChannelReadComplete();
+            if (decoderFed) {
+                decoderFed = false;
+                decoder.fireChannelReadComplete();
+            }
         } finally {
             feeding = false;
         }
@@ -215,10 +241,21 @@ final class RequestFeed {
             pass(next);
             return true;
         }
-        UnreadInput.Slice slice = input.next();
+        ByteBuf read = input.peekWholeRead();
+        PlainRequests.Submit submit = read == null ? null : plain.next(read);
+        Runnable quick = submit == null || gone ? null : listener.quickly(submit);
+        UnreadInput.Slice slice = quick == null ? input.next() : input.next(Integer.MAX_VALUE);
         if (slice == null) {
             return false;
+        } else if (quick != null) {
+            slice.bytes().release();
+            began(slice.span());
+            passed = slice.end();
+            answering = true;
+            quick.run();
+            return true;
         }
+        decoderFed = true;
         decoding = slice.span();
         slice.bytes().forEachByte(each -> {
             undecodedLines += each == '\n' ? 1 : 0;
@@ -237,22 +274,27 @@ final class RequestFeed {
         return true;
     }
 
-    private void pass(Decoded next) {
-        if (!inBody) {
-            held.began(next.span.earliestNs());
-        }
+    private void began(ReadClock.Span request) {
+        held.began(request.earliestNs());
         // A client sends nothing until the router has done its part of the handshake.
         if (first && channel.pipeline().get(SslHandler.class) != null) {
             line.heldSinceOpening().ifPresent(held::waited);
         }
         first = false;
+    }
+
+    private void pass(Decoded next) {
+        if (!inBody) {
+            began(next.span);
+        }
         if (next.message.equals(HELD)) {
             held.waited(next.span.earliestNs());
             return;
         }
+        passed = next.span;
         answering |= next.message instanceof HttpRequest;
         inBody = !(next.message instanceof LastHttpContent);
-        passed = next.span;
+        decoderFed = true;
         Objects.requireNonNull(messages.context).fireChannelRead(next.message);
     }
 
@@ -379,7 +421,7 @@ final class RequestFeed {
         public void write(ChannelHandlerContext own, Object message, ChannelPromise promise) {
             HttpResponseStatus status = message instanceof HttpResponse head ? head.status() : null;
             boolean upgrade = HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status);
-            boolean last = message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status);
+            boolean last = message instanceof Encoded || (message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status));
             ChannelPromise written = last ? promise.unvoid() : promise;
             midAnswer = !last && !HttpResponseStatus.CONTINUE.equals(status);
             if (upgrade) {
@@ -388,12 +430,14 @@ final class RequestFeed {
             } else if (last) {
                 answering = false;
                 held.answered();
-                leavingBytes = ((LastHttpContent) message).content().readableBytes();
+                leavingBytes = ((ByteBufHolder) message).content().readableBytes();
                 written.addListener(done -> left(done.isSuccess()));
             }
             if (gone) {
                 ReferenceCountUtil.release(message);
                 written.tryFailure(new ClosedChannelException());
+            } else if (message instanceof Encoded answer) {
+                Objects.requireNonNull(bytes.context).write(answer.content(), written);
             } else {
                 own.write(message, written);
             }

@@ -47,14 +47,13 @@ final class RequestGate implements Handler<RoutingContext> {
     private final Operation operation;
     private final ApiThread apiThread;
     private final LocalRouter local;
-    private final Metrics metrics;
-    private final Map<Integer, Timer> timers = new HashMap<>();
+    private final RequestTimes times;
 
     RequestGate(Operation operation, ApiThread apiThread, LocalRouter local, Metrics metrics) {
         this.local = local;
         this.operation = operation;
         this.apiThread = apiThread;
-        this.metrics = metrics;
+        times = new RequestTimes(metrics, operation.id());
     }
 
     @Override
@@ -376,8 +375,7 @@ final class RequestGate implements Handler<RoutingContext> {
                     && !request.response().closed()) {
                 request.response().end(); // An export that broke off must make way for the requests behind it.
             }
-            timers.computeIfAbsent(answer.status(), status -> metrics.requests(operation.id(), status))
-                    .record(apiThread.loop().nowNs() - startNs, TimeUnit.NANOSECONDS);
+            times.record(answer.status(), apiThread.loop().nowNs() - startNs);
             if (trader != null && operation.access() != Operation.Access.TRADER && !isRead()) {
                 LOG.info(
                         "Operator {} called {} from {}: {}",

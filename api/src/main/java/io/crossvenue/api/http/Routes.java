@@ -61,7 +61,7 @@ final class Routes {
 
     Handler<HttpServerRequest> build(StaticFiles files, Origins origins, BookFeed books) {
         OrderCalls orders = new OrderCalls(apiThread.front());
-        RequestGate submits = trader(POST, ORDERS, "submitOrder", orders::submit);
+        RequestGate submits = trader(POST, ORDERS, OrderCalls.SUBMIT, orders::submit);
         trading(orders);
         streams(new BookReaders(apiThread.loop(), books));
         desk();

@@ -24,12 +24,16 @@ public final class TimingHeaders {
     static Timing read(HttpServerRequest request, Timing arrived) {
         String decided = single(request, DECIDED);
         String seen = single(request, SEEN);
-        Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
+        Timing timing = decided(decided, arrived);
         if (seen == null) {
             return timing;
         }
         Refusal.require(seen.matches("[1-9][0-9]{0,8}"), SEEN + " must be a number from a " + REVISION + " header");
         return timing.seeing(Integer.parseInt(seen));
+    }
+
+    static Timing decided(@Nullable String header, Timing arrived) {
+        return header == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, header));
     }
 
     static void tell(HttpServerResponse response, Desk desk) {

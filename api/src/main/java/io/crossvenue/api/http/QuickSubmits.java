@@ -1,0 +1,74 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.router.call.Timing;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
+
+/**
+ * Answers one API thread's {@link PlainRequests plain} submits without Vert.x. Those are most requests, and nearly all of
+ * a flood. It takes only what the {@link RequestGate} would let straight through, and leaves every other case to that.
+ */
+final class QuickSubmits {
+    private final ApiThread apiThread;
+    private final Capacity.Pool requests;
+    private final OrderCalls orders;
+    private final Workers workers;
+    private final RequestTimes times;
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private int unanswered;
+    private boolean stopping;
+
+    QuickSubmits(ApiThread apiThread, Capacity.Pool requests, Workers workers, Metrics metrics) {
+        this.apiThread = apiThread;
+        this.requests = requests;
+        this.workers = workers;
+        orders = new OrderCalls(apiThread.front());
+        times = new RequestTimes(metrics, OrderCalls.SUBMIT);
+    }
+
+    /** Whose key this is; null if its request must go through the gate. */
+    @Nullable Trader traderWith(String keyHash) {
+        Trader trader = stopping ? null : apiThread.front().desk().traderWithKeyHash(keyHash);
+        return trader != null && trader.role() == Role.TRADER ? trader : null;
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void serve(ConnectionWatch watch, Trader trader, PlainRequests.Submit submit, Consumer<HttpAnswer> send) {
+        long startNs = apiThread.loop().nowNs();
+        unanswered++;
+        watch.working();
+        Runnable place = () -> {};
+        CompletableFuture<HttpAnswer> answer;
+        try {
+            Timing timing = TimingHeaders.decided(submit.decided(), watch.timing());
+            place = requests.take(trader.name());
+            answer = orders.submit(trader, submit.body(), timing, workers);
+        } catch (RuntimeException failure) {
+            answer = Problem.of(failure).answer().now();
+        }
+        Runnable giveBack = place;
+        watch.abandonIfClosed(answer);
+        answer.whenComplete((given, failure) -> {
+            HttpAnswer sent = failure == null ? given : Problem.of(failure).answer();
+            giveBack.run();
+            watch.answered();
+            send.accept(sent);
+            times.record(sent.status(), apiThread.loop().nowNs() - startNs);
+            if (--unanswered == 0 && stopping) {
+                drained.complete(true);
+            }
+        });
+    }
+
+    /** Takes no more, and completes once all have been answered. Vert.x would close their connections as idle. */
+    CompletableFuture<Boolean> stop() {
+        stopping = true;
+        return unanswered == 0 ? CompletableFuture.completedFuture(true) : drained;
+    }
+}

@@ -1,0 +1,113 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.router.front.Front;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+import java.io.DataInputStream;
+
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.TestServer.ORDER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.Socket;
+
+/** A connection's first submit goes through the gate, and its later ones the quick way. */
+@Timeout(60)
+class QuickSubmitsTest {
+    private final TestServer server = new TestServer();
+
+    @AfterEach
+    void stop() {
+        server.close();
+    }
+
+    @Test
+    void anOrderAndARefusalAndBadInputGetTheSameBytesEitherWay() throws IOException {
+        assertThat(answerBothWays(ORDER)).startsWith("HTTP/1.1 201 ");
+        assertThat(answerBothWays("{\"size\":}")).startsWith("HTTP/1.1 400 ");
+        server.front.onSubmit = () -> CompletableFuture.failedFuture(new Refusal(Refusal.Kind.FLOODED, "full"));
+        assertThat(answerBothWays(ORDER)).startsWith("HTTP/1.1 429 ");
+    }
+
+    @Test
+    void onlyTheFirstSubmitPassesThroughVertx() throws IOException {
+        List<Boolean> throughGate = new CopyOnWriteArrayList<>();
+        Supplier<CompletableFuture<Front.Accepted>> accept = server.front.onSubmit;
+        server.front.onSubmit = () -> {
+            throughGate.add(Arrays.toString(new Throwable().getStackTrace()).contains(RequestGate.class.getName()));
+            return accept.get();
+        };
+
+        answerBothWays(ORDER);
+
+        assertThat(throughGate).containsExactly(true, false);
+    }
+
+    @Test
+    void aRevokedKeyIsRefusedAtOnce() throws IOException {
+        try (Socket client = server.raw(submit(ORDER))) {
+            answerOn(client);
+            server.onLoop(() -> server.front.change("ops", new DeskChange.RevokeKey("alice", "")).join());
+
+            client.getOutputStream().write(submit(ORDER).getBytes(US_ASCII));
+
+            assertThat(answerOn(client)).startsWith("HTTP/1.1 401 ");
+            assertThat(server.front.submitted).hasSize(1);
+        }
+    }
+
+    @Test
+    void aRouterThatStopsStillAnswersTheSubmitThatIsUnderWay() throws Exception {
+        try (Socket client = server.raw(submit(ORDER))) {
+            answerOn(client);
+            CompletableFuture<Front.Accepted> accepted = server.front.onSubmit.get();
+            CountDownLatch arrived = new CountDownLatch(1);
+            server.front.onSubmit = () -> {
+                arrived.countDown();
+                return accepted.thenApplyAsync(order -> order, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, server.loop()));
+            };
+            client.getOutputStream().write(submit(ORDER).getBytes(US_ASCII));
+            arrived.await();
+
+            server.close();
+
+            assertThat(answerOn(client)).startsWith("HTTP/1.1 201 ");
+        }
+    }
+
+    private String answerBothWays(String body) throws IOException {
+        try (Socket client = server.raw(submit(body))) {
+            String first = answerOn(client);
+            client.getOutputStream().write(submit(body).getBytes(US_ASCII));
+            assertThat(answerOn(client)).isEqualTo(first);
+            return first;
+        }
+    }
+
+    private static String submit(String body) {
+        return "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+    }
+
+    private static String answerOn(Socket client) throws IOException {
+        DataInputStream in = new DataInputStream(client.getInputStream());
+        StringBuilder head = new StringBuilder();
+        while (head.indexOf("\r\n\r\n") < 0) {
+            head.append((char) in.readByte());
+        }
+        int length = Integer.parseInt(head.toString().replaceFirst("(?s).*content-length: (\\d+).*", "$1"));
+        return head + new String(in.readNBytes(length), US_ASCII);
+    }
+}
