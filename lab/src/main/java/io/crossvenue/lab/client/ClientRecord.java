@@ -180,9 +180,24 @@ public final class ClientRecord {
     }
 
     private ClientRecord text(String name, String value) {
-        JsonStringEncoder.getInstance().quoteAsString(value, named(name).append('"'));
+        named(name).append('"');
+        if (needsEscapes(value)) {
+            JsonStringEncoder.getInstance().quoteAsString(value, line);
+        } else {
+            line.append(value);
+        }
         line.append('"');
         return this;
+    }
+
+    private static boolean needsEscapes(String text) {
+        for (int at = 0; at < text.length(); at++) {
+            char each = text.charAt(at);
+            if (each < ' ' || each == '"' || each == '\\') {
+                return true;
+            }
+        }
+        return false;
     }
 
     private ClientRecord value(String name, long value) {

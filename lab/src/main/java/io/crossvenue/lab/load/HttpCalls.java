@@ -1,5 +1,7 @@
 package io.crossvenue.lab.load;
 
+import java.nio.charset.StandardCharsets;
+
 import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.load.HttpPool.Response;
@@ -28,33 +30,28 @@ final class HttpCalls {
     }
 
     void submit(String key, PlannedOrder order, ReplyListener answer) {
-        byte[] body = OrderMessage.submit(order);
-        FullHttpRequest request = signed(HttpMethod.POST, ORDERS, key, Unpooled.wrappedBuffer(body));
-        request.headers()
-                .add(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
-                .addInt(HttpHeaderNames.CONTENT_LENGTH, body.length);
-        pool.send(request, answer, response -> tell(response, answer));
+        pool.send(out -> writeSubmit(out, key, order), answer, response -> tell(response, answer));
     }
 
     void cancel(String key, String orderId, ReplyListener answer) {
-        call(HttpMethod.DELETE, ORDERS + "/" + orderId, key, response -> tell(response, answer));
+        call("DELETE", ORDERS + "/" + orderId, key, response -> tell(response, answer));
     }
 
     void read(String key, String orderId, ReplyListener answer) {
-        call(HttpMethod.GET, ORDERS + "/" + orderId, key, response -> tell(response, answer));
+        call("GET", ORDERS + "/" + orderId, key, response -> tell(response, answer));
     }
 
     void listOpenOrders(String key, Consumer<Boolean> served) {
-        call(HttpMethod.GET, ORDERS + "?open=true", key, response -> served.accept(response.status() == 200));
+        call("GET", ORDERS + "?open=true", key, response -> served.accept(response.status() == 200));
     }
 
     void readBook(String key, String contract, Consumer<Boolean> served) {
-        call(HttpMethod.GET, "/v1/books/" + contract, key, response -> served.accept(response.status() == 200));
+        call("GET", "/v1/books/" + contract, key, response -> served.accept(response.status() == 200));
     }
 
     void probe(Consumer<Probed> answer) {
         pool.send(
-                sockets.request(HttpMethod.GET, "/v1/ready", Unpooled.EMPTY_BUFFER),
+                out -> out.writeBytes(ascii(sockets.head("GET", "/v1/ready") + "\r\n")),
                 null,
                 response -> answer.accept(
                         response.status() == 200
@@ -67,14 +64,22 @@ final class HttpCalls {
         pool.close();
     }
 
-    private void call(HttpMethod method, String path, String key, Consumer<Response> then) {
-        pool.send(signed(method, path, key, Unpooled.EMPTY_BUFFER), null, then);
+    private void call(String method, String path, String key, Consumer<Response> then) {
+        pool.send(out -> out.writeBytes(ascii(signed(method, path, key) + "\r\n")), null, then);
     }
 
-    private FullHttpRequest signed(HttpMethod method, String path, String key, ByteBuf body) {
-        FullHttpRequest request = sockets.request(method, path, body);
-        request.headers().add(HttpHeaderNames.AUTHORIZATION, "Bearer " + key);
-        return request;
+    private void writeSubmit(ByteBuf out, String key, PlannedOrder order) {
+        byte[] body = OrderMessage.submit(order);
+        String head = signed("POST", ORDERS, key) + "content-type: application/json\r\ncontent-length: " + body.length + "\r\n\r\n";
+        out.writeBytes(ascii(head)).writeBytes(body);
+    }
+
+    private String signed(String method, String path, String key) {
+        return sockets.head(method, path) + "authorization: Bearer " + key + "\r\n";
+    }
+
+    private static byte[] ascii(String text) {
+        return text.getBytes(StandardCharsets.ISO_8859_1);
     }
 
     private static void tell(Response response, ReplyListener answer) {

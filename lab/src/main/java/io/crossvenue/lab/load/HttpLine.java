@@ -1,5 +1,8 @@
 package io.crossvenue.lab.load;
 
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+
 import io.crossvenue.core.Time;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.client.ReplyListener;
@@ -50,7 +53,8 @@ final class HttpLine implements TraderLine {
         stream = sockets.open(
                 () -> {},
                 why -> whileOpen(() -> fail(why)),
-                new WebSocketClientProtocolHandler(config),
+new HttpClientCodec(), new HttpObjectAggregator(HttpSockets.MESSAGE_BYTES_MAX),
+ new WebSocketClientProtocolHandler(config),
                 new WebSocketFrameAggregator(HttpSockets.MESSAGE_BYTES_MAX),
                 new StreamReader());
         loop.schedule(PING_NS, this::ping);

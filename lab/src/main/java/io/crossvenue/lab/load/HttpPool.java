@@ -1,5 +1,14 @@
 package io.crossvenue.lab.load;
 
+import io.netty.buffer.ByteBuf;
+import java.io.ByteArrayOutputStream;
+
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+
 import io.crossvenue.lab.client.ReplyListener;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -19,6 +28,8 @@ import org.jspecify.annotations.Nullable;
 /** Kept-alive connections to one router, with one call on each. They grow, up to a bound, before any call waits. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpPool {
+    private static final int REQUEST_BYTES = 512;
+
     private final HttpSockets sockets;
     private final int connectionsMax;
     private final List<Pooled> all = new ArrayList<>();
@@ -31,8 +42,8 @@ final class HttpPool {
         this.connectionsMax = connectionsMax;
     }
 
-    /** {@code asker}, if there is one, is told when the request has to wait, and may then withdraw it. */
-    void send(FullHttpRequest request, @Nullable ReplyListener asker, Consumer<Response> then) {
+    /** The request writes itself once it has a connection. {@code asker}, if there is one, is told when the request has to wait, and may then withdraw it. */
+    void send(Consumer<ByteBuf> request, @Nullable ReplyListener asker, Consumer<Response> then) {
         Pooled free = idle.poll();
         while (free != null && !free.channel.isActive()) {
             free = idle.poll();
@@ -76,35 +87,47 @@ final class HttpPool {
     }
 
     private record Exchange(
-            FullHttpRequest request, @Nullable ReplyListener asker, Consumer<Response> then) {
+            Consumer<ByteBuf> request, @Nullable ReplyListener asker, Consumer<Response> then) {
         boolean leaves() {
             return asker == null || asker.leaves();
         }
     }
 
     /** Netty's events go through the loop, so that no answer comes during a call, and a bug in handling one stops the load. */
-    private final class Pooled extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private final class Pooled extends SimpleChannelInboundHandler<HttpObject> {
         private final Channel channel;
         private @Nullable Exchange current;
+        private @Nullable HttpResponse head;
+        private ByteArrayOutputStream body = new ByteArrayOutputStream(0);
         private boolean connected;
         private boolean ended;
 
         Pooled(Exchange first) {
             current = first;
-            channel = sockets.open(() -> whileOpen(() -> opened(first)), why -> whileOpen(() -> end(why)), this);
+            channel = sockets.open(() -> whileOpen(() -> opened(first)), why -> whileOpen(() -> end(why)), new HttpResponseDecoder(), this);
         }
 
         @Override
-        protected void channelRead0(ChannelHandlerContext context, FullHttpResponse message) {
+        protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
             if (message.decoderResult().isFailure()) {
                 exceptionCaught(context, message.decoderResult().cause());
                 return;
             }
-            Response response = new Response(message.status().code(), ByteBufUtil.getBytes(message.content()));
-            if (!HttpUtil.isKeepAlive(message)) {
-                context.close();
+            if (message instanceof HttpResponse begun) {
+                head = begun;
+                body = new ByteArrayOutputStream(HttpUtil.getContentLength(begun, 0));
             }
-            later(() -> answered(response));
+            if (message instanceof HttpContent part) {
+                body.writeBytes(ByteBufUtil.getBytes(part.content()));
+            }
+            if (message instanceof LastHttpContent && head != null) {
+                Response response = new Response(head.status().code(), body.toByteArray());
+                if (!HttpUtil.isKeepAlive(head)) {
+                    context.close();
+                }
+                head = null;
+                later(() -> answered(response));
+            }
         }
 
         @Override
@@ -139,7 +162,9 @@ final class HttpPool {
 
         private void write(Exchange exchange) {
             current = exchange;
-            channel.writeAndFlush(exchange.request, channel.voidPromise());
+            ByteBuf request = channel.alloc().directBuffer(REQUEST_BYTES);
+exchange.request.accept(request);
+channel.writeAndFlush(request, channel.voidPromise());
         }
 
         private void answered(Response response) {

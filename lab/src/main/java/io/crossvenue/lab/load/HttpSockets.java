@@ -60,13 +60,12 @@ final class HttpSockets {
         return url;
     }
 
-    FullHttpRequest request(HttpMethod method, String path, ByteBuf body) {
-        FullHttpRequest request = new DefaultFullHttpRequest(HttpVersion.HTTP_1_1, method, path, body);
-        request.headers().add(HttpHeaderNames.HOST, url.getAuthority());
-        return request;
+    /** A request's head, to which more headers may be added before its empty line. */
+    String head(String method, String path) {
+        return method + " " + path + " HTTP/1.1\r\nhost: " + url.getAuthority() + "\r\n";
     }
 
-    /** The handlers get whole responses. Later, either {@code ready} runs or {@code failed} hears why not. */
+    /** The handlers come above TLS. Later, either {@code ready} runs or {@code failed} hears why not. */
     Channel open(Runnable ready, Consumer<String> failed, ChannelHandler... handlers) {
         ChannelFuture connected = bootstrap
                 .clone()
@@ -77,9 +76,7 @@ final class HttpSockets {
                             channel.pipeline()
                                     .addLast(tls.newHandler(channel.alloc(), url.getHost(), NO_PORT, HANDSHAKES));
                         }
-                        channel.pipeline()
-                                .addLast(new HttpClientCodec(), new HttpObjectAggregator(MESSAGE_BYTES_MAX))
-                                .addLast(handlers);
+channel.pipeline().addLast(handlers);
                     }
                 })
                 .connect();
