@@ -33,7 +33,6 @@ class FloodTest {
             "FLOODED: shard 0 has more new orders than it can take, and you have had your share";
 
     private final Routers routers = Routers.trading(1);
-    private int floods;
 
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
@@ -83,7 +82,7 @@ class FloodTest {
 
     /** Sends these orders, by their ids, after so many others that they are refused. */
     private Map<String, RefusalCode> behindAFlood(Map<String, Terms> orders) {
-        String prefix = "flood" + floods++ + "-";
+        String prefix = "repeated";
         Map<String, CompletableFuture<?>> answers = new TreeMap<>();
         routers.result(routers.leader().send(front -> {
             IntStream.range(0, 12_000)

@@ -46,7 +46,7 @@ final class NoticeFormat {
         } else if (notice instanceof Notice.Dismissed dismissed) {
             out.code(DISMISSED)
                     .list(dismissed.places(), (to, place) -> to.number(place))
-                    .flag(dismissed.anyOverdue());
+                    .flag(dismissed.manyOverdue());
         } else {
             return false;
         }

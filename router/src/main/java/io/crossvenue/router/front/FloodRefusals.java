@@ -22,7 +22,7 @@ final class FloodRefusals {
     private static final long GATHER_NS = 5 * Time.MILLIS;
     private static final int BATCH_MAX = 256;
 
-    /** Refusals go on waiting for this long after the leader last found an overdue repeat. */
+    /** Refusals go on waiting for this long after the leader last found many overdue repeats. */
     private static final long WAITING_LASTS_NS = 1_000 * Time.MILLIS;
 
     /** Past this many waiting callers the leader is far behind, and the next are refused at once. */
@@ -81,7 +81,7 @@ final class FloodRefusals {
             Futures.when(
                     leader.apply(new Call.TurnedAway(batch.keys, batch.waits)),
                     answer -> {
-                        waitUntilNs = answer.anyOverdue() ? nowNs.getAsLong() + WAITING_LASTS_NS : waitUntilNs;
+                        waitUntilNs = answer.manyOverdue() ? nowNs.getAsLong() + WAITING_LASTS_NS : waitUntilNs;
                         tell(batch, answer.places());
                     },
                     unanswered -> tell(batch, List.of()));

@@ -34,7 +34,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     /** A refused id costs the leader this part of an order, whether it is dismissed or only noted. */
     private static final int REFUSALS_PER_ORDER = 25;
 
-    private final FirstRefusals firstRefusals = new FirstRefusals();
+    private final FirstRefusals firstRefusals = new FirstRefusals(QueueLimits.DEFAULT.dismissAfterMillis());
     private final Queue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::atNs).thenComparingLong(Event::number));
     private final Random random = new Random(1);
@@ -181,9 +181,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
     private CompletableFuture<Notice.Dismissed> judge(Call.TurnedAway call) {
         List<Integer> overdue = IntStream.range(0, call.keys().size())
-                .filter(place -> firstRefusals.millisSinceFirst(
-                                DismissedIds.fingerprint(call.keys().get(place)), nowNs)
-                        >= QueueLimits.DEFAULT.dismissAfterMillis())
+.filter(place -> firstRefusals.isOverdue(DismissedIds.fingerprint(call.keys().get(place)), nowNs))
                 .boxed()
                 .toList();
         leaderFreeNs = Math.max(leaderFreeNs, nowNs) + call.keys().size() * orderCostNs / REFUSALS_PER_ORDER;
@@ -191,7 +189,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
         at(
                 leaderFreeNs,
                 () -> answer.complete(
-                        new Notice.Dismissed(0, call.waiting() ? overdue : List.of(), !overdue.isEmpty())));
+                        new Notice.Dismissed(0, call.waiting() ? overdue : List.of(), firstRefusals.overdueAreCommon())));
         return answer;
     }
 

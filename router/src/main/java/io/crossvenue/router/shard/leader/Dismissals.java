@@ -26,16 +26,15 @@ public final class Dismissals {
     private final LeaderTerm term;
     private final Ledger committed;
     private final ArchiveLookup lookup;
-    private final long afterMillis;
     private final long retentionMicros;
-    private final FirstRefusals refusals = new FirstRefusals();
+    private final FirstRefusals refusals;
 
     public Dismissals(RouterContext context, LeaderTerm term, Ledger committed, ArchiveLookup lookup) {
         host = context.host();
         this.term = term;
         this.committed = committed;
         this.lookup = lookup;
-        afterMillis = context.settings().answers().queue().dismissAfterMillis();
+        refusals = new FirstRefusals(context.settings().answers().queue().dismissAfterMillis());
         retentionMicros = context.settings().archive().retentionMillis() * 1_000;
     }
 
@@ -54,7 +53,7 @@ public final class Dismissals {
             long fingerprint = DismissedIds.fingerprint(key);
             boolean known = earlier.has(fingerprint);
             boolean due =
-                    known || (refusals.millisSinceFirst(fingerprint, nowNs) >= afterMillis && added.size() < room);
+                    known || (refusals.isOverdue(fingerprint, nowNs) && added.size() < room);
             if (due && madeNoOrder(key) && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
                 places.add(place);
                 if (!known) {
@@ -62,15 +61,16 @@ public final class Dismissals {
                 }
             }
         }
+        boolean common = room > 0 && refusals.overdueAreCommon();
         if (places.isEmpty() || !call.waiting()) {
-            caller.tell(new Notice.Dismissed(caller.id(), List.of(), !places.isEmpty()));
+            caller.tell(new Notice.Dismissed(caller.id(), List.of(), common));
             return;
         }
         if (!added.isEmpty()) {
             host.count(RouterEvent.REPEATS_DISMISSED);
             term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
         }
-        term.tellWhenCommitted(caller, new Notice.Dismissed(caller.id(), places, true));
+        term.tellWhenCommitted(caller, new Notice.Dismissed(caller.id(), places, common));
     }
 
     /** After a loss of history, an id that is in neither the ledger nor the archive may still have made an order. */

@@ -13,11 +13,36 @@ public final class FirstRefusals {
     /** An id is in one of so many neighbouring slots, the newest first. With one, two ids would keep pushing each other out. */
     private static final int WAYS = 8;
 
+    private static final double COMMON_SHARE = 0.1;
+
+    /** The newest refusal's weight in the share that is overdue. */
+    private static final double WEIGHT = 0.01;
+
+    private final long overdueMillis;
+
     /** Bits of a fingerprint in the high half, and milliseconds in the low. Most leaders never see a flood, so it starts empty. */
     private long[] slots = {};
 
-    /** Notes a refusal, and returns how long ago the id's first one was. */
-    public long millisSinceFirst(long fingerprint, long nowNs) {
+    private double overdueShare;
+
+    /** A repeat is overdue if its id was first refused this long ago. */
+    public FirstRefusals(long overdueMillis) {
+        this.overdueMillis = overdueMillis;
+    }
+
+    /** Notes a refusal, and returns whether it is of an overdue repeat. */
+    public boolean isOverdue(long fingerprint, long nowNs) {
+        boolean overdue = millisSinceFirst(fingerprint, nowNs) >= overdueMillis;
+        overdueShare += WEIGHT * ((overdue ? 1 : 0) - overdueShare);
+        return overdue;
+    }
+
+    /** Dismissing slows every refusal, so it is worth doing only while this holds. */
+    public boolean overdueAreCommon() {
+        return overdueShare >= COMMON_SHARE;
+    }
+
+    private long millisSinceFirst(long fingerprint, long nowNs) {
         if (slots.length == 0) {
             slots = new long[SLOTS];
         }
