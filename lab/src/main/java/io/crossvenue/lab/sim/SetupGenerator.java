@@ -91,7 +91,7 @@ public final class SetupGenerator {
                     + ", orders: 150, withinMs: 20, side: buy}");
         }
         base.venueNames().forEach(this::drawTerms);
-        QueueLimits queue = burst ? new QueueLimits(40, 90, 90, 100, 1_000, 0) : QueueLimits.DEFAULT;
+        QueueLimits queue = burst ? new QueueLimits(40, pick(15, 90), 90, 100, 1_000, 0) : QueueLimits.DEFAULT;
         AnswerOptions answers = new AnswerOptions(pick(1, 20, 200), pick(0, 0, 1_000), pick(0, 2, 32), queue);
         // A campaign has tens of orders a second, so the rates that count as busy are scaled down to those.
         int quietPerSec = pick(0, 0, 10, Batching.DEFAULT.quietPerSec());

@@ -106,7 +106,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
         ModelOrder(int trader) {
             this.trader = trader;
-            key = new OrderKey(traderName(), "C0", "o" + scheduled);
+            key = new OrderKey(traderName(), "C" + scheduled % 1_000, "o" + scheduled);
         }
 
         String traderName() {
@@ -174,7 +174,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
                 turnAway(attempt);
             } else if (!attempt.order.ended) {
                 unanswered++;
-                queue.offer(trader, attempt);
+                queue.offer(trader, attempt.order.key.contract(), attempt);
             }
         }
     }

@@ -13,6 +13,8 @@ import java.util.function.LongSupplier;
  * <p>A flood is told from a stall by how fast orders come: a cold or paused leader is slow, but its queue grows only
  * at the desk's usual pace. In a flood the queue is cut and kept short. When it is full, each arrival costs whoever has
  * lately sent most an order.
+ *
+ * <p>A backlog that is mostly for one contract is a rush on news, which passes within a second or two. It may grow longer.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
@@ -45,6 +47,9 @@ public final class OrderQueue<T> {
     /** A flood's queue is short at first, since most of it waits for clients' connections. A longer wait makes them open more. */
     private static final int SEEN_OF_BURST = 3;
 
+    /** A rush may queue this many bursts. */
+    static final int BURSTS_IN_A_RUSH = 4;
+
     /** Cold code makes turns long. The next slice has an order for each such time of the turn. */
     private static final long PACE_NS = 500_000;
 
@@ -70,6 +75,11 @@ public final class OrderQueue<T> {
     private int admitted;
     private int admittedLastPeriod;
 
+    /** The contract that leads the backlog's orders, and by how many, as Boyer and Moore's majority vote finds them. */
+    private String leadingContract = "";
+
+    private long lead;
+
     /** Each order that is offered ends in one of these. */
     public interface Outcomes<T> {
         void admit(T order);
@@ -94,7 +104,7 @@ public final class OrderQueue<T> {
         shares = new RecentShares(floodUntilNs);
     }
 
-    public void offer(String trader, T order) {
+    public void offer(String trader, String contract, T order) {
         long nowNs = time.nowNs();
         shares.count(trader, nowNs);
         if (nowNs - periodBeganNs >= PERIOD_NS) {
@@ -110,7 +120,10 @@ public final class OrderQueue<T> {
         if (++offered == limits.backlog() + 1) {
             beginTurns();
         }
+        leadingContract = lead == 0 ? contract : leadingContract;
+        lead += contract.equals(leadingContract) ? 1 : -1;
         if (waiting.size() <= limits.inFlood()) {
+            lead = 0;
             backlogBeganNs = nowNs;
             countBeganNs = nowNs;
             offeredBeforeCount = offered - waiting.size();
@@ -137,7 +150,10 @@ public final class OrderQueue<T> {
     }
 
     private boolean backlogIsFlood(long nowNs) {
-        long borne = offered <= limits.backlog() ? limits.backlog() : admittedLastPeriod;
+        boolean rush = lead > (offered - offeredBeforeCount) / 4;
+        long borne = offered <= limits.backlog()
+                ? limits.backlog()
+                : Math.max(admittedLastPeriod, rush && nowNs - backlogBeganNs <= limits.waitMaxMillis() * Time.MILLIS ? BURSTS_IN_A_RUSH * limits.burst() : 0);
         long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;

@@ -107,7 +107,7 @@ final class LeaderService {
             if (history.reopening().closed()) {
                 history.reopening().await(caller, () -> take(caller));
             } else {
-                queue.offer(submit.key().trader(), caller);
+                queue.offer(submit.key().trader(), submit.key().contract(), caller);
             }
         } else if (caller.envelope().call() instanceof Call.RuleOut ruleOut
                 && history.reopening().closed()

@@ -22,6 +22,7 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private final OrderQueue<Integer> queue = new OrderQueue<>(this, LIMITS, () -> reportsBehindNs, this);
     private long nowNs;
     private long longestToShedNs;
+    private boolean rush;
 
     @Test
     void anOrderGoesInAtOnceWhileThereIsTime() {
@@ -44,6 +45,20 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
 
         assertThat(admitted).hasSize(1_000).isSorted();
         assertThat(shed).isEmpty();
+    }
+
+    @Test
+    void aSecondsRushOnOneContractIsBorneButOneThatGoesOnIsAFlood() {
+        settleIn();
+        rush = true;
+        run(100, 10, 2 * OrderQueue.SLICE);
+        run(200, 10, 0);
+        assertThat(admitted).hasSize(200 * OrderQueue.SLICE);
+
+        run(250, 10, 2 * OrderQueue.SLICE);
+
+        assertThat(shed).isNotEmpty();
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
     }
 
     @Test
@@ -313,7 +328,7 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
 
     private void offerFrom(String trader) {
         offeredAtNs.add(nowNs);
-        queue.offer(trader, offeredAtNs.size() - 1);
+        queue.offer(trader, rush && offeredAtNs.size() % 4 > 0 ? "hot" : "C" + offeredAtNs.size(), offeredAtNs.size() - 1);
     }
 
     /** One turn of the loop, which takes this long. */
