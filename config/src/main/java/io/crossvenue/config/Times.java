@@ -1,10 +1,9 @@
 package io.crossvenue.config;
 
-import java.util.regex.Pattern;
-
 import io.crossvenue.core.Refusal;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.regex.Pattern;
 
 /** Reads a time as users write it, in a request or in a sheet. */
 public final class Times {
@@ -36,6 +35,8 @@ public final class Times {
     private static String standard(String time) {
         return time.endsWith("Z") && time.indexOf(' ') < 0
                 ? time
-                : OFFSET_WITHOUT_COLON.matcher(SPACE_FOR_T.matcher(time).replaceFirst("T")).replaceFirst(":");
+                : OFFSET_WITHOUT_COLON
+                        .matcher(SPACE_FOR_T.matcher(time).replaceFirst("T"))
+                        .replaceFirst(":");
     }
 }

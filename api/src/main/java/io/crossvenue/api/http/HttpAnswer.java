@@ -1,22 +1,19 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.json.JsonOut;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.vertx.core.internal.buffer.BufferInternal;
-import java.nio.charset.StandardCharsets;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BiConsumer;
-
-import io.netty.buffer.ByteBufAllocator;
-
-import io.crossvenue.api.json.JsonOut;
-import io.vertx.core.MultiMap;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.buffer.BufferInternal;
+import java.nio.charset.StandardCharsets;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 
 /** A whole response. */
 record HttpAnswer(int status, String contentType, Buffer body) {
@@ -56,7 +53,8 @@ record HttpAnswer(int status, String contentType, Buffer body) {
     /** As {@link #send} would put it on the wire. */
     ByteBuf encode(ByteBufAllocator buffers) {
         byte[] head = HEADS.computeIfAbsent(new Kind(status, contentType), unused -> headUpToLength());
-        ByteBuf out = buffers.directBuffer(head.length + LENGTH_BYTES_MAX + body.length()).writeBytes(head);
+        ByteBuf out = buffers.directBuffer(head.length + LENGTH_BYTES_MAX + body.length())
+                .writeBytes(head);
         ByteBufUtil.writeAscii(out, body.length() + "\r\n\r\n");
         return out.writeBytes(((BufferInternal) body).getByteBuf());
     }

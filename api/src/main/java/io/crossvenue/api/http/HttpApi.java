@@ -1,9 +1,5 @@
 package io.crossvenue.api.http;
 
-import io.vertx.core.http.HttpHeaders;
-
-import java.util.concurrent.TimeUnit;
-
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.metrics.Metrics;
@@ -14,13 +10,13 @@ import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Handler;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.file.FileSystemOptions;
 import io.vertx.core.http.HttpConnection;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
@@ -31,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -132,7 +129,8 @@ public final class HttpApi implements AutoCloseable {
         Routes routes = new Routes(vertx, apiThread, apiThreads, parts.local(), parts.capacity(), parts.metrics());
         Handler<HttpServerRequest> handler =
                 routes.build(new StaticFiles(origins.contentSecurityPolicy()), origins, feed);
-        QuickSubmits submits = new QuickSubmits(apiThread, parts.capacity().requests(), new Workers(context), parts.metrics());
+        QuickSubmits submits =
+                new QuickSubmits(apiThread, parts.capacity().requests(), new Workers(context), parts.metrics());
         HttpServer http = vertx.createHttpServer(options(address))
                 .connectionHandler(connection -> admit(connection, apiThread, parts.capacity(), submits))
                 .invalidRequestHandler(HttpApi::refuseMalformed)
@@ -198,9 +196,7 @@ public final class HttpApi implements AutoCloseable {
             return;
         }
         transport.stopAccepting();
-        Future.join(servers.stream()
-                        .map(Server::shutDown)
-                        .toList())
+        Future.join(servers.stream().map(Server::shutDown).toList())
                 .transform(unused -> vertx.close())
                 .await();
     }

@@ -1,13 +1,11 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.core.desk.Trader;
-import io.crossvenue.router.call.Timing;
-
 import io.crossvenue.api.json.Explanation;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.api.json.OrderParts;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
@@ -15,6 +13,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +56,8 @@ final class OrderCalls {
 
     CompletableFuture<HttpAnswer> explain(HttpCall call) {
         return front.order(call.trader(), named(call))
-                .thenCompose(order -> written(call.workers(), List.of(order), () -> HttpAnswer.ok(order, Explanation::write)));
+                .thenCompose(order ->
+                        written(call.workers(), List.of(order), () -> HttpAnswer.ok(order, Explanation::write)));
     }
 
     CompletableFuture<HttpAnswer> cancel(HttpCall call) {

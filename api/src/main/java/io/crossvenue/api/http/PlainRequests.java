@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.util.AsciiString;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -9,8 +10,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-
-import io.netty.util.AsciiString;
 
 /**
  * Picks out, from one connection's bytes, the submits that are so plain that they need no HTTP decoder. It may do so only
@@ -21,7 +20,8 @@ final class PlainRequests {
     private static final int BYTES_MAX = 2 << 10;
     private static final int HEADERS_MAX = 20;
     private static final String SUBMIT = "POST /v1/orders HTTP/1.1";
-    private static final Pattern HOST = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]*(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?");
+    private static final Pattern HOST =
+            Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]*(:([1-5]?[0-9]{1,4}|6[0-4][0-9]{3}))?");
 
     private boolean following = true;
 
@@ -36,7 +36,8 @@ final class PlainRequests {
     record Submit(String authorization, @Nullable String decided, byte[] body) {}
 
     /** Looks at all of the next read, and leaves it unchanged. Returns null unless it is exactly one plain submit. */
-    @Nullable Submit next(ByteBuf read) {
+    @Nullable
+    Submit next(ByteBuf read) {
         if (bodyBytesLeft > 0) {
             bodyBytesLeft -= read.readableBytes();
             following &= bodyBytesLeft >= 0;
@@ -49,7 +50,8 @@ final class PlainRequests {
         bodyBytesLeft = following ? head.at + head.bodyBytes - read.readableBytes() : 0;
         boolean whole = following && head.at + head.bodyBytes == head.bytes.length;
         return whole && head.submits && head.authorization != null
-                ? new Submit(head.authorization, head.decided, Arrays.copyOfRange(head.bytes, head.at, head.bytes.length))
+                ? new Submit(
+                        head.authorization, head.decided, Arrays.copyOfRange(head.bytes, head.at, head.bytes.length))
                 : null;
     }
 
@@ -84,8 +86,12 @@ final class PlainRequests {
 
         int bodyBytes;
         boolean submits;
-        @Nullable String authorization;
-        @Nullable String decided;
+
+        @Nullable
+        String authorization;
+
+        @Nullable
+        String decided;
 
         Head(byte[] bytes) {
             this.bytes = bytes;
@@ -121,7 +127,10 @@ final class PlainRequests {
             for (Header header : Header.ALL) {
                 int from = at + header.start.length();
                 if (from < end && lineStartsWith(header.start)) {
-                    return seen.add(header) && bytes[from] != ' ' && bytes[end - 1] != ' ' && readValue(header, from, end);
+                    return seen.add(header)
+                            && bytes[from] != ' '
+                            && bytes[end - 1] != ' '
+                            && readValue(header, from, end);
                 }
             }
             return end - at > 2 && lineStartsWith("x-") && hasPlainName(end);

@@ -2,13 +2,12 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-
-import io.crossvenue.core.desk.Role;
-import io.crossvenue.core.desk.Trader;
 
 /**
  * Answers one API thread's {@link PlainRequests plain} submits without Vert.x. Those are most requests, and nearly all of
@@ -33,7 +32,8 @@ final class QuickSubmits {
     }
 
     /** Whose key this is; null if its request must go through the gate. */
-    @Nullable Trader traderWith(String keyHash) {
+    @Nullable
+    Trader traderWith(String keyHash) {
         Trader trader = stopping ? null : apiThread.front().desk().traderWithKeyHash(keyHash);
         return trader != null && trader.role() == Role.TRADER ? trader : null;
     }

@@ -1,13 +1,12 @@
 package io.crossvenue.api.http;
 
-import io.netty.buffer.ByteBufHolder;
-import io.netty.buffer.DefaultByteBufHolder;
-
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.call.Timing;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufHolder;
+import io.netty.buffer.DefaultByteBufHolder;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -111,7 +110,8 @@ final class RequestFeed {
         void gone();
 
         /** What serves this submit in place of Vert.x, and then calls {@link #answer}; null if it must be decoded after all. */
-        @Nullable Runnable quickly(PlainRequests.Submit submit);
+        @Nullable
+        Runnable quickly(PlainRequests.Submit submit);
     }
 
     /** In place of a message: the request that is being read has waited for the router. */
@@ -421,7 +421,8 @@ final class RequestFeed {
         public void write(ChannelHandlerContext own, Object message, ChannelPromise promise) {
             HttpResponseStatus status = message instanceof HttpResponse head ? head.status() : null;
             boolean upgrade = HttpResponseStatus.SWITCHING_PROTOCOLS.equals(status);
-            boolean last = message instanceof Encoded || (message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status));
+            boolean last = message instanceof Encoded
+                    || (message instanceof LastHttpContent && !HttpResponseStatus.CONTINUE.equals(status));
             ChannelPromise written = last ? promise.unvoid() : promise;
             midAnswer = !last && !HttpResponseStatus.CONTINUE.equals(status);
             if (upgrade) {

@@ -1,12 +1,11 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.metrics.Metrics;
+import io.micrometer.core.instrument.Timer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-
-import io.micrometer.core.instrument.Timer;
 
 /** How long one operation's requests take on one API thread, by their status. */
 final class RequestTimes {

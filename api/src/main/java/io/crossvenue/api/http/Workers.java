@@ -1,9 +1,8 @@
 package io.crossvenue.api.http;
 
+import io.vertx.core.Context;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-
-import io.vertx.core.Context;
 
 /** Runs work that would hold up a loop on another thread. The result comes back on the loop. */
 record Workers(Context loop) {

@@ -1,9 +1,16 @@
 package io.crossvenue.api.http;
 
+import static io.crossvenue.api.http.ScriptedFront.ALICE;
+import static io.crossvenue.api.http.TestServer.ORDER;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.router.front.Front;
+import java.io.DataInputStream;
 import java.io.IOException;
+import java.net.Socket;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,15 +21,6 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-
-import java.io.DataInputStream;
-
-import static io.crossvenue.api.http.ScriptedFront.ALICE;
-import static io.crossvenue.api.http.TestServer.ORDER;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import java.net.Socket;
 
 /** A connection's first submit goes through the gate, and its later ones the quick way. */
 @Timeout(60)
@@ -60,7 +58,9 @@ class QuickSubmitsTest {
     void aRevokedKeyIsRefusedAtOnce() throws IOException {
         try (Socket client = server.raw(submit(ORDER))) {
             answerOn(client);
-            server.onLoop(() -> server.front.change("ops", new DeskChange.RevokeKey("alice", "")).join());
+            server.onLoop(() -> server.front
+                    .change("ops", new DeskChange.RevokeKey("alice", ""))
+                    .join());
 
             client.getOutputStream().write(submit(ORDER).getBytes(US_ASCII));
 
@@ -77,7 +77,8 @@ class QuickSubmitsTest {
             CountDownLatch arrived = new CountDownLatch(1);
             server.front.onSubmit = () -> {
                 arrived.countDown();
-                return accepted.thenApplyAsync(order -> order, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, server.loop()));
+                return accepted.thenApplyAsync(
+                        order -> order, CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, server.loop()));
             };
             client.getOutputStream().write(submit(ORDER).getBytes(US_ASCII));
             arrived.await();
@@ -98,7 +99,8 @@ class QuickSubmitsTest {
     }
 
     private static String submit(String body) {
-        return "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\nContent-Length: " + body.length() + "\r\n\r\n" + body;
+        return "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\nContent-Length: "
+                + body.length() + "\r\n\r\n" + body;
     }
 
     private static String answerOn(Socket client) throws IOException {

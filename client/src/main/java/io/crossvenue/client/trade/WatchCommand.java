@@ -17,7 +17,9 @@ public final class WatchCommand extends ApiCommand {
     @Option(names = "--cursor", description = "Resume after the update that had this cursor.")
     String cursor = "";
 
-    @Option(names = "--small", description = "With --json, ask for small updates, without ended children and earlier fills.")
+    @Option(
+            names = "--small",
+            description = "With --json, ask for small updates, without ended children and earlier fills.")
     boolean small;
 
     @Option(names = "--desk", description = "Every trader's orders. It needs an auditor's or an operator's key.")
@@ -30,7 +32,8 @@ public final class WatchCommand extends ApiCommand {
 
     @Override
     protected void run(ApiClient api) throws IOException, InterruptedException {
-        String path = (desk ? "/v1/admin/stream" : "/v1/stream") + "?live=true&heartbeat=true&small=" + (small || !json);
+        String path =
+                (desk ? "/v1/admin/stream" : "/v1/stream") + "?live=true&heartbeat=true&small=" + (small || !json);
         StreamReader.read(api, () -> path + "&cursor=" + ApiClient.escape(cursor), err(), this::print);
     }
 

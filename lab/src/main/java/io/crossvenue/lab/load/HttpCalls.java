@@ -1,17 +1,11 @@
 package io.crossvenue.lab.load;
 
-import java.nio.charset.StandardCharsets;
-
 import io.crossvenue.lab.client.Probed;
 import io.crossvenue.lab.client.ReplyListener;
 import io.crossvenue.lab.load.HttpPool.Response;
 import io.crossvenue.lab.traffic.PlannedOrder;
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpMethod;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
 /** The API's calls to one router, on a pool of connections of their own. */
@@ -70,7 +64,8 @@ final class HttpCalls {
 
     private void writeSubmit(ByteBuf out, String key, PlannedOrder order) {
         byte[] body = OrderMessage.submit(order);
-        String head = signed("POST", ORDERS, key) + "content-type: application/json\r\ncontent-length: " + body.length + "\r\n\r\n";
+        String head = signed("POST", ORDERS, key) + "content-type: application/json\r\ncontent-length: " + body.length
+                + "\r\n\r\n";
         out.writeBytes(ascii(head)).writeBytes(body);
     }
 

@@ -1,8 +1,5 @@
 package io.crossvenue.lab.load;
 
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-
 import io.crossvenue.core.Time;
 import io.crossvenue.lab.client.OrderUpdate;
 import io.crossvenue.lab.client.ReplyListener;
@@ -14,7 +11,9 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
+import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
@@ -53,8 +52,9 @@ final class HttpLine implements TraderLine {
         stream = sockets.open(
                 () -> {},
                 why -> whileOpen(() -> fail(why)),
-new HttpClientCodec(), new HttpObjectAggregator(HttpSockets.MESSAGE_BYTES_MAX),
- new WebSocketClientProtocolHandler(config),
+                new HttpClientCodec(),
+                new HttpObjectAggregator(HttpSockets.MESSAGE_BYTES_MAX),
+                new WebSocketClientProtocolHandler(config),
                 new WebSocketFrameAggregator(HttpSockets.MESSAGE_BYTES_MAX),
                 new StreamReader());
         loop.schedule(PING_NS, this::ping);

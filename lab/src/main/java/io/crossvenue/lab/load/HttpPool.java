@@ -1,22 +1,18 @@
 package io.crossvenue.lab.load;
 
-import io.netty.buffer.ByteBuf;
-import java.io.ByteArrayOutputStream;
-
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpObject;
-import io.netty.handler.codec.http.HttpContent;
-import io.netty.handler.codec.http.LastHttpContent;
-import io.netty.handler.codec.http.HttpResponseDecoder;
-
 import io.crossvenue.lab.client.ReplyListener;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -104,7 +100,11 @@ final class HttpPool {
 
         Pooled(Exchange first) {
             current = first;
-            channel = sockets.open(() -> whileOpen(() -> opened(first)), why -> whileOpen(() -> end(why)), new HttpResponseDecoder(), this);
+            channel = sockets.open(
+                    () -> whileOpen(() -> opened(first)),
+                    why -> whileOpen(() -> end(why)),
+                    new HttpResponseDecoder(),
+                    this);
         }
 
         @Override
@@ -163,8 +163,8 @@ final class HttpPool {
         private void write(Exchange exchange) {
             current = exchange;
             ByteBuf request = channel.alloc().directBuffer(REQUEST_BYTES);
-exchange.request.accept(request);
-channel.writeAndFlush(request, channel.voidPromise());
+            exchange.request.accept(request);
+            channel.writeAndFlush(request, channel.voidPromise());
         }
 
         private void answered(Response response) {

@@ -2,19 +2,11 @@ package io.crossvenue.lab.load;
 
 import io.crossvenue.platform.Loop;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.handler.codec.http.DefaultFullHttpRequest;
-import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.HttpClientCodec;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpMethod;
-import io.netty.handler.codec.http.HttpObjectAggregator;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -76,7 +68,7 @@ final class HttpSockets {
                             channel.pipeline()
                                     .addLast(tls.newHandler(channel.alloc(), url.getHost(), NO_PORT, HANDSHAKES));
                         }
-channel.pipeline().addLast(handlers);
+                        channel.pipeline().addLast(handlers);
                     }
                 })
                 .connect();

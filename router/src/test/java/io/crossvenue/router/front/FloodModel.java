@@ -181,15 +181,16 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
 
     private CompletableFuture<Notice.Dismissed> judge(Call.TurnedAway call) {
         List<Integer> overdue = IntStream.range(0, call.keys().size())
-.filter(place -> firstRefusals.isOverdue(DismissedIds.fingerprint(call.keys().get(place)), nowNs))
+                .filter(place -> firstRefusals.isOverdue(
+                        DismissedIds.fingerprint(call.keys().get(place)), nowNs))
                 .boxed()
                 .toList();
         leaderFreeNs = Math.max(leaderFreeNs, nowNs) + call.keys().size() * orderCostNs / REFUSALS_PER_ORDER;
         CompletableFuture<Notice.Dismissed> answer = new CompletableFuture<>();
         at(
                 leaderFreeNs,
-                () -> answer.complete(
-                        new Notice.Dismissed(0, call.waiting() ? overdue : List.of(), firstRefusals.overdueAreCommon())));
+                () -> answer.complete(new Notice.Dismissed(
+                        0, call.waiting() ? overdue : List.of(), firstRefusals.overdueAreCommon())));
         return answer;
     }
 

@@ -1,15 +1,14 @@
 package io.crossvenue.router.front;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Time;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.crossvenue.core.Time;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;

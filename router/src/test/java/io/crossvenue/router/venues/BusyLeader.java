@@ -64,7 +64,7 @@ final class BusyLeader implements Loop, OrderQueue.Outcomes<Integer> {
         int offered = 0;
         while (nowNs < seconds * 1_000L * MILLIS) {
             for (long due = nowNs * perSec / (1_000 * MILLIS); offered < due; offered++) {
-                queue.offer("T" + offered % 100, offered);
+                queue.offer("T" + offered % 100, "C" + offered, offered);
             }
             socket.read();
             nowNs += otherWorkNs + owedNs;

@@ -52,8 +52,7 @@ public final class Dismissals {
             OrderKey key = call.keys().get(place);
             long fingerprint = DismissedIds.fingerprint(key);
             boolean known = earlier.has(fingerprint);
-            boolean due =
-                    known || (refusals.isOverdue(fingerprint, nowNs) && added.size() < room);
+            boolean due = known || (refusals.isOverdue(fingerprint, nowNs) && added.size() < room);
             if (due && madeNoOrder(key) && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
                 places.add(place);
                 if (!known) {

@@ -153,7 +153,11 @@ public final class OrderQueue<T> {
         boolean rush = lead > (offered - offeredBeforeCount) / 4;
         long borne = offered <= limits.backlog()
                 ? limits.backlog()
-                : Math.max(admittedLastPeriod, rush && nowNs - backlogBeganNs <= limits.waitMaxMillis() * Time.MILLIS ? BURSTS_IN_A_RUSH * limits.burst() : 0);
+                : Math.max(
+                        admittedLastPeriod,
+                        rush && nowNs - backlogBeganNs <= limits.waitMaxMillis() * Time.MILLIS
+                                ? BURSTS_IN_A_RUSH * limits.burst()
+                                : 0);
         long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;

@@ -328,7 +328,8 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
 
     private void offerFrom(String trader) {
         offeredAtNs.add(nowNs);
-        queue.offer(trader, rush && offeredAtNs.size() % 4 > 0 ? "hot" : "C" + offeredAtNs.size(), offeredAtNs.size() - 1);
+        queue.offer(
+                trader, rush && offeredAtNs.size() % 4 > 0 ? "hot" : "C" + offeredAtNs.size(), offeredAtNs.size() - 1);
     }
 
     /** One turn of the loop, which takes this long. */
