@@ -1,5 +1,6 @@
 package io.crossvenue.server;
 
+import io.crossvenue.client.trade.CloseCommand;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
@@ -56,6 +57,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
             LeaseCommand.class,
             ListCommand.class,
             PositionsCommand.class,
+CloseCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
             ExportCommand.class,

@@ -37,7 +37,15 @@ public interface OrderSession extends VenueConnection {
             reports.forEach(this::report);
         }
 
-        void statusPage(StatusPage page);
+        /**
+ * The account's balance, in millionths of a dollar. A prefunded venue's adapter gives it after each logon, and then when it
+ * changes or about once a second.
+ *
+ * @param freeMicros the cash, less what resting orders hold
+ */
+default void balance(long cashMicros, long freeMicros) {}
+
+void statusPage(StatusPage page);
 
         void correctionPage(CorrectionPage page);
 

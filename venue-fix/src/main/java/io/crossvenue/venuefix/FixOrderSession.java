@@ -116,6 +116,12 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
+public void balance(long cashMicros, long freeMicros) {
+readEnded();
+router.balance(cashMicros, freeMicros);
+}
+
+@Override
     public void heartbeat(long venueMicros) {
         readEnded();
         router.heartbeat(venueMicros);

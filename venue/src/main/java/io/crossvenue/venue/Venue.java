@@ -49,7 +49,8 @@ import org.jspecify.annotations.Nullable;
  * an unknown contract, and changes nothing.
  */
 public final class Venue {
-    private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long BALANCE_NS = 100_000_000;
+private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Context context;
     private final FinishedChildren finished;
@@ -62,6 +63,7 @@ public final class Venue {
     private final OrderPort gateway;
     private final MarketDriver market;
     private final GivenBooks givenBooks;
+private boolean tellsBalance;
     private final Address fixAddress;
     private final Address feedAddress;
     private long undoCount;
@@ -220,9 +222,7 @@ public final class Venue {
                 .filter(contract -> contract >= 0)
                 .forEach(feed.books()::markClosed);
         earlier.payouts().forEach(feed::resolved);
-        if (account.cash() == null) {
-            setCash(context.config().venue().cash());
-        }
+        setCash(account.cash() == null ? context.config().venue().cash() : null);
         engine.resume(earlier);
         market.wake();
         feed.start();
@@ -301,9 +301,21 @@ public final class Venue {
     private void setCash(@Nullable BigDecimal dollars) {
         if (dollars != null) {
             account.setCash(dollars);
-            recorder.cashSet(dollars);
-        }
-    }
+recorder.cashSet(dollars);
+}
+if (!tellsBalance) {
+tellBalance();
+}
+}
+
+private void tellBalance() {
+Account.Balance balance = account.balance();
+tellsBalance = balance != null;
+if (balance != null) {
+gateway.tell(balance);
+loop().schedule(BALANCE_NS, this::tellBalance);
+}
+}
 
     private void recordStatsEachSecond() {
         recordStats();

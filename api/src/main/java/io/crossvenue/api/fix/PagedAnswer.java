@@ -59,7 +59,7 @@ final class PagedAnswer {
     }
 
     /** One order can have more reports than a session may leave unread. */
-    private void sendAllButTheNewest(Runnable then) {
+    void sendAllButTheNewest(Runnable then) {
         if (!sessionContext.reporter().unsent().isEmpty()) {
             sessionContext.calls().tasks().later(CROWDED_WAIT_NS, () -> sendAllButTheNewest(then));
             return;

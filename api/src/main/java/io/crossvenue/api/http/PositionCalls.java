@@ -1,5 +1,10 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.api.json.OrderJson;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.api.json.PositionJson;
 import io.crossvenue.api.json.Words;
@@ -13,7 +18,7 @@ import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Reading a trader's positions, and the desk's sums of them. */
+/** Reading positions and venues' cash, and an operator's close of a trader's position. */
 final class PositionCalls {
     private static final int PAGE = 1_000;
 
@@ -52,7 +57,21 @@ final class PositionCalls {
                 .thenCompose(found -> answer(call, query, found, sort, (out, row) -> PositionJson.sum(out, by, row)));
     }
 
-    /** A misspelt name must not read as a flat position. */
+    CompletableFuture<HttpAnswer> closeFor(HttpCall call) {
+JsonFields body = call.body(OrderJson.ORDER_FIELDS);
+OrderKey key = OrderJson.key(DeskEditor.known("trader", call.path("trader"), front.desk()::trader).name(), body);
+Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
+Refusal.require(terms.options().reduceOnly(), "an order for a trader must have reduceOnly");
+return front.closeFor(call.trader().name(), key, terms, call.timing()).thenCompose(accepted -> OrderCalls.answer(call, OrderCalls.submitStatus(accepted), accepted.order()));
+}
+
+CompletableFuture<HttpAnswer> balances(HttpCall call) {
+call.query();
+return front.balances().thenApply(reported -> HttpAnswer.ok(front.desk().venues(), (out, venues) ->
+ out.list("balances", venues, (each, venue) -> PositionJson.balance(each, venue.name(), reported.get(venue.name())))));
+}
+
+/** A misspelt name must not read as a flat position. */
     private String contract(Query query) {
         String name = query.text("contract");
         if (!name.isEmpty() && front.desk().contract(name) == null) {

@@ -152,7 +152,9 @@ public final class Explanation {
             case TIME_UP -> "it had worked for as long as it may";
             case SETTLED -> "an operator settled one of its children by hand";
             case FILL_CAP -> "it reached the cap on fills";
-            case LEASE -> "its lease lapsed";
+            case NO_FUNDS -> "the size within the limit was on a venue where the desk had too little cash";
+case NOTHING_TO_CLOSE -> "nothing was left to close";
+case LEASE -> "its lease lapsed";
             case KILL_SWITCH -> "a kill switch was turned on";
             case EXPIRY -> "its time ran out";
             case RELISTED -> "the contract's symbols changed";

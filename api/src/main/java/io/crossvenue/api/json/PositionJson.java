@@ -1,5 +1,7 @@
 package io.crossvenue.api.json;
 
+import org.jspecify.annotations.Nullable;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.router.front.Front;
@@ -48,7 +50,16 @@ public final class PositionJson {
                 .text("streamCursor", page.streamCursor().text());
     }
 
-    private static void money(JsonOut out, String name, boolean known, long micros) {
+    public static void balance(JsonOut out, String venue, VenueFunds.@Nullable Balance balance) {
+out.text("venue", venue);
+if (balance == null) {
+out.nothing("cash").nothing("free").nothing("asOf");
+} else {
+out.money("cash", balance.cashMicros()).money("free", balance.freeMicros()).time("asOf", balance.asOfMicros());
+}
+}
+
+private static void money(JsonOut out, String name, boolean known, long micros) {
         if (known) {
             out.money(name, micros);
         } else {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -620,6 +621,16 @@ final class LedgerFront implements Front {
     }
 
     @Override
+public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+throw new UnsupportedOperationException();
+}
+
+@Override
+public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
+throw new UnsupportedOperationException();
+}
+
+@Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         throw new UnsupportedOperationException();
     }

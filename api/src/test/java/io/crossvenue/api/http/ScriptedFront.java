@@ -1,5 +1,7 @@
 package io.crossvenue.api.http;
 
+import java.util.Map;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -348,6 +350,17 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+return refuse(Refusal.Kind.UNAVAILABLE);
+}
+
+@Override
+public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
+return refuse(Refusal.Kind.UNAVAILABLE);
+}
+
+@Override
+    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         return onBook.get();
     }

@@ -81,7 +81,10 @@ final class RiskCommands {
         @Nullable
         String children;
 
-        @Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
+        @Option(names = "--desk-position", description = "As --position, for all traders together.")
+@Nullable String deskPosition;
+
+@Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
         @Nullable
         String enterWithinMs;
 
@@ -90,7 +93,7 @@ final class RiskCommands {
             JsonNode change = body().put("orderSize", orderSize)
                     .put("orderValue", orderValue)
                     .put("distance", distance)
-                    .put("position", position)
+                    .put("position", position).put("deskPosition", deskPosition)
                     .put("messagesPerSec", messagesPerSec)
                     .put("children", children)
                     .put("enterWithinMs", enterWithinMs);

@@ -48,7 +48,10 @@ final class OrderArguments {
     @Option(names = "--post-only", description = "For gtc and gtd: only rest, and never take.")
     boolean postOnly;
 
-    @Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
+    @Option(names = "--reduce-only", description = "Only close what you hold, on the venues where you hold it.")
+boolean reduceOnly;
+
+@Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
     @Nullable
     String account;
 
@@ -62,7 +65,7 @@ final class OrderArguments {
                 .put("limit", limit)
                 .put("workForMs", workForMillis)
                 .put("payForSpeed", payForSpeed)
-                .put("postOnly", postOnly)
+                .put("postOnly", postOnly).put("reduceOnly", reduceOnly)
                 .put("account", account);
         if (!venues.isEmpty()) {
             List<String> names = venues.stream()

@@ -29,7 +29,7 @@ public final class OrderCommands {
     static final Duration WAIT = Duration.ofSeconds(10);
 
     /** Shorter than the time for which the client repeats a call, so that its last attempts get a final answer. */
-    private static final Duration ENTER_WITHIN = Duration.ofSeconds(10);
+    static final Duration ENTER_WITHIN = Duration.ofSeconds(10);
 
     static final long POLL_MILLIS = 50;
     static final String ORDERS = "/v1/orders";

@@ -12,6 +12,7 @@ import io.crossvenue.core.money.Sizes;
  * @param messagesPerSec submits and amendments on one shard
  * @param children for each parent
  * @param enterWithinMillis every submit must have an {@code enterBy}, at most this far ahead
+ * @param deskPositionContracts as {@code positionContracts}, for all traders together
  */
 public record Limits(
         long orderContracts,
@@ -20,7 +21,7 @@ public record Limits(
         long positionContracts,
         int messagesPerSec,
         int children,
-        int enterWithinMillis) {
+        int enterWithinMillis, long deskPositionContracts) {
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
     public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
@@ -35,7 +36,7 @@ public record Limits(
             long positionContracts,
             int messagesPerSec,
             int children) {
-        this(orderContracts, orderValueMicros, distance, positionContracts, messagesPerSec, children, 0);
+        this(orderContracts, orderValueMicros, distance, positionContracts, messagesPerSec, children, 0, 0);
     }
 
     /** Throws a {@link Refusal} unless it is valid as input. Stored data is never checked. */
@@ -44,7 +45,7 @@ public record Limits(
                 orderContracts >= 0
                         && orderValueMicros >= 0
                         && distance >= 0
-                        && positionContracts >= 0
+                        && positionContracts >= 0 && deskPositionContracts >= 0
                         && messagesPerSec >= 0
                         && enterWithinMillis >= 0,
                 "a limit must not be negative");
@@ -62,7 +63,12 @@ public record Limits(
         return Sizes.ofAny(positionContracts);
     }
 
-    public int childrenCap() {
+    /** {@link #deskPositionContracts} as a size. */
+public long deskPosition() {
+return Sizes.ofAny(deskPositionContracts);
+}
+
+public int childrenCap() {
         return children == 0 ? CHILDREN_MAX : children;
     }
 
@@ -77,6 +83,6 @@ public record Limits(
                 positionContracts != 0 ? positionContracts : desk.positionContracts,
                 messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
                 children != 0 ? children : desk.children,
-                enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis);
+                enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis, deskPositionContracts != 0 ? deskPositionContracts : desk.deskPositionContracts);
     }
 }

@@ -48,15 +48,15 @@ public final class StoredCodes {
             Stop.class,
             "TRADER NO_LIQUIDITY NO_VENUE CHILD_CAP TIME_UP SETTLED FILL_CAP KILL_SWITCH RELISTED EXPIRY"
                     + " CONTRACT_CLOSED OPERATOR OWN_ORDER_AHEAD VENUES_LEFT_OUT VENUES_HALTED VENUE_UNAVAILABLE"
-                    + " LISTING_TERMS LEASE");
+                    + " LISTING_TERMS LEASE NO_FUNDS NOTHING_TO_CLOSE");
     public static final EnumCodes<Hold> HOLD = new EnumCodes<>(
             Hold.class,
             "NOT_LISTED NO_VENUE VENUES_HALTED VENUES_REJECTING BELOW_MIN_SIZE NO_PRICE VENUES_BUSY CHILD_CAP"
-                    + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE EXPIRING CLOCKS_DISAGREE");
+                    + " ON_HALTED_VENUE CANCEL_AWAITS_HALTED_VENUE EXPIRING CLOCKS_DISAGREE NO_FUNDS");
     public static final EnumCodes<PassedOver.Why> PASSED_OVER = new EnumCodes<>(
             PassedOver.Why.class,
             "NOT_CHOSEN POST_ONLY SWITCHED_OFF HALTED NO_CONTACT OWN_ORDER_AHEAD CLAIMED TERMS OWN_ORDER"
-                    + " TOO_SLOW VENUE_BUSY STEPPING_ASIDE IN_DOUBT");
+                    + " TOO_SLOW VENUE_BUSY STEPPING_ASIDE IN_DOUBT NO_FUNDS NOT_HELD");
     public static final EnumCodes<LeftUnder> FINALITY = new EnumCodes<>(LeftUnder.class, "ORDERED DEADLINE NONE");
 
     private StoredCodes() {}

@@ -39,6 +39,7 @@ public final class Gateway {
     private static final double MESSAGES_PER_CHILD = 1.5;
 
     private final Time time;
+private final VenueFunds funds;
     private final Listener listener;
     private final int shards;
     private final StatusPoller poller;
@@ -111,6 +112,7 @@ public final class Gateway {
         this.venue = venue;
         this.shards = shards;
         this.time = time;
+funds = new VenueFunds(time, text -> listener.alert(terms().name(), text));
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener, this::queriesBackedUp);
         timing = poller.timing;
@@ -141,7 +143,11 @@ public final class Gateway {
         return timing;
     }
 
-    public VenueAlarms alarms() {
+    public VenueFunds funds() {
+return funds;
+}
+
+public VenueAlarms alarms() {
         return poller.health.alarms;
     }
 

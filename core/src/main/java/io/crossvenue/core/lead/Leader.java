@@ -220,17 +220,18 @@ public final class Leader {
     }
 
     public Order submit(OrderKey key, Terms terms, Command.Checked checked) {
-        return submit(key, terms, checked, 0);
+        return submit(key, terms, checked, 0, "");
     }
 
     /** Plans a new order's first children at once, so that they share its entry. */
-    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros) {
+    public Order submit(OrderKey key, Terms terms, Command.Checked checked, long decidedAtMicros, String by) {
         time.hold();
         try {
             admission.submit(key, terms);
             TakingPlan plan = routing.survey.plan(key.trader(), key.contract(), terms);
             Arrival arrival = routing.survey.arrival(plan);
-            proposals.propose(new Command.Submit(key, terms, checked, arrival, decidedAtMicros));
+            Command.Submit submit = new Command.Submit(key, terms, checked, arrival, decidedAtMicros);
+proposals.propose(by.isEmpty() || by.equals(key.trader()) ? submit : new PositionCommand.CloseFor(submit, by));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
             routing.arrive(number, plan);
             decisions.made(number);
@@ -407,6 +408,7 @@ public final class Leader {
             restingOrders.follow(order);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
+ahead().orders().closing(order.key()).forEach(other -> decisions.attend(other.number()));
             decisions.attend(order.number());
         }
 

@@ -63,7 +63,7 @@ public sealed interface Command
 
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.submit(this, atMicros);
+            return ledger.submit(this, "", atMicros);
         }
     }
 

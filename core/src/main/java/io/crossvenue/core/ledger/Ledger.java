@@ -419,7 +419,8 @@ public final class Ledger {
         return moves;
     }
 
-    boolean submit(Command.Submit submit, long atMicros) {
+    /** The operator is empty unless one closes for the trader. */
+boolean submit(Command.Submit submit, String operator, long atMicros) {
         OrderKey key = submit.key();
         Terms terms = submit.terms();
         if (orders.byKey(key) != null) {
@@ -435,7 +436,7 @@ public final class Ledger {
         cancels.checkSubmit(key, terms, atMicros);
         RiskCheck.enterBy(desk().limitsOf(key.trader()), terms, atMicros);
         ContractState.requireOpen(desk(), key.contract(), atMicros);
-        RiskCheck.order(this, key, terms, submit.checked().holding(), 0);
+        RiskCheck.order(this, key, terms, submit.checked().holding(), 0, !operator.isEmpty());
         if (terms.expiredAt(atMicros)) {
             throw new Refusal(RefusalCode.EXPIRED, "expireAt is in the past");
         }
@@ -454,8 +455,7 @@ public final class Ledger {
                 Status.WORKING,
                 List.of(),
                 List.of(),
-                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()),
-                List.of(),
+                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()), operator.isEmpty() ? List.of() : List.of(new Note(atMicros, operator, "entered for the trader")),
                 atMicros,
                 atMicros,
                 version + 1,

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
@@ -7,7 +8,7 @@ import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.Positions;
 import java.util.List;
 
-/** The commands that start a shard's positions. */
+/** The commands that start a shard's positions, and an operator's close of one. */
 public sealed interface PositionCommand extends Command {
     /** From here on the ledger keeps positions. Earlier entries replay without them. */
     record BeginPositions(int shards) implements PositionCommand {
@@ -48,4 +49,13 @@ public sealed interface PositionCommand extends Command {
             return true;
         }
     }
+
+/** An operator's reduce-only order in a trader's name. */
+record CloseFor(Submit submit, String operator) implements PositionCommand {
+@Override
+public boolean applyTo(Ledger ledger, long atMicros) {
+Refusal.require(submit.terms().options().reduceOnly(), "an order for another trader must be reduceOnly");
+return ledger.submit(submit, operator, atMicros);
+}
+}
 }

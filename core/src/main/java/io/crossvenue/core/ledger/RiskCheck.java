@@ -1,5 +1,7 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.position.DeskHolding;
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
@@ -43,6 +45,11 @@ public final class RiskCheck {
 
     /** {@code replaced} is the number of the order being amended, or 0. */
     public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
+order(ledger, key, terms, stored, replaced, false);
+}
+
+/** An operator's close for a trader passes that trader's kill switch. */
+static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced, boolean byOperator) {
         Desk desk = ledger.desk();
         if (desk.contract(key.contract()) == null) {
             throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, desk.whyNoContract(key.contract()));
@@ -52,32 +59,28 @@ public final class RiskCheck {
                     RefusalCode.KILL_SWITCH,
                     "trading has stopped because the cluster lost history; an operator must turn off the desk's kill switch");
         }
-        Kill kill = desk.killOf(key);
+        Kill kill = desk.killOf(byOperator ? new OrderKey("", key.contract(), "") : key);
         if (kill != null) {
             throw new Refusal(RefusalCode.KILL_SWITCH, "the kill switch is on for " + kill.describe());
         }
         Limits limits = desk.limitsOf(key.trader());
-        if (limits.orderSize() != 0 && terms.size() > limits.orderSize()) {
+        boolean closes = terms.options().reduceOnly();
+long size = closes ? Closable.require(ledger, key, terms, replaced) : terms.size();
+if (limits.orderSize() != 0 && size > limits.orderSize()) {
             throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + Sizes.text(limits.orderSize()));
         }
         int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
         long value = Sizes.valueMicros(atStake, terms.size());
-        if (limits.orderValueMicros() != 0 && value > limits.orderValueMicros()) {
+        if (!closes && limits.orderValueMicros() != 0 && value > limits.orderValueMicros()) {
             throw new Refusal(
                     RefusalCode.VALUE_LIMIT,
                     "order value " + Dollars.moneyText(value) + " is over the limit of "
                             + Dollars.moneyText(limits.orderValueMicros()));
         }
-        if (limits.position() != 0) {
-            long position = worstPosition(ledger, key, terms, stored, replaced);
-            if (position > limits.position()) {
-                throw new Refusal(
-                        RefusalCode.POSITION_LIMIT,
-                        "position in " + key.contract() + " could reach " + Sizes.text(position)
-                                + ", over the limit of " + Sizes.text(limits.position()));
-            }
-        }
-    }
+        if (limits.position() != 0 || limits.deskPosition() != 0) {
+positions(ledger, key, terms, size, stored, ledger.orders().byNumber(replaced));
+}
+}
 
     /** Whether an amendment to these terms is checked like a new order. Only taking less of the same is sure to be safe. */
     public static boolean mayAddRisk(Order order, Terms wanted) {
@@ -102,7 +105,8 @@ public final class RiskCheck {
         Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");
         OrderOptions options = order.terms().options();
         Refusal.require(options.allows(name), "the trader has not chosen the venue");
-        Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
+        Refusal.require(!options.reduceOnly() || intent.size() <= Closable.byVenue(ledger, order.key().trader(), contract.name(), order.terms(), 0).getOrDefault(name, 0L), "the child could close more than is held there");
+Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
         Refusal.require(
                 keepsLimit(
                         ledger.desk(),
@@ -132,24 +136,33 @@ public final class RiskCheck {
                 .admits(intent);
     }
 
-    /** How far the trader could get in this order's direction. Open orders count whole, unknown children included. */
-    private static long worstPosition(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
-        Side side = terms.yesSide();
+    /** Open orders count whole, unknown children included. A close passes a limit whose position it only brings nearer to 0. */
+private static void positions(Ledger ledger, OrderKey key, Terms terms, long size, Holding stored, @Nullable Order amended) {
+Limits limits = ledger.desk().limitsOf(key.trader());
+Side side = terms.yesSide();
+boolean closes = terms.options().reduceOnly();
+// Busted size is never routed again.
+long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4) ? amended.filled() - amended.netFilled() : 0;
+long added = amended == null || closes ? size - TraderPosition.unfilled(amended) : size - busted - Exposure.most(amended, side, stored.throughVersion());
+TraderPosition own = ledger.positions().of(key.trader(), key.contract());
+if (limits.position() != 0 && !(closes && side.cost(own.size()) + size <= 0)) {
+long reach = ledger.positions().complete() ? side.cost(own.size()) + own.open(side) : reachByArchive(ledger, key, side, stored);
+requireWithin(RefusalCode.POSITION_LIMIT, "position in ", key, reach + added, limits.position());
+}
+if (limits.deskPosition() != 0) {
+ledger.positions().requireComplete();
+DeskHolding all = ledger.positions().in(key.contract());
+if (!(closes && side.cost(all.size()) + size <= 0)) {
+requireWithin(RefusalCode.DESK_POSITION_LIMIT, "the desk's position in ", key, side.cost(all.size()) + all.open(side) + added, limits.deskPosition());
+}
+}
+}
 
-        Order amended = ledger.orders().byNumber(replaced);
-        // Busted size is never routed again.
-        long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
-                ? amended.filled() - amended.netFilled()
-                : 0;
-        TraderPosition held = ledger.positions().of(key.trader(), key.contract());
-        long reach = ledger.positions().complete()
-                ? side.cost(held.size()) + held.open(side)
-                : reachByArchive(ledger, key, side, stored);
-        return reach
-                + terms.size()
-                - busted
-                - (amended == null ? 0 : Exposure.most(amended, side, stored.throughVersion()));
-    }
+private static void requireWithin(RefusalCode code, String whose, OrderKey key, long reach, long limit) {
+if (reach > limit) {
+throw new Refusal(code, whose + key.contract() + " could reach " + Sizes.text(reach) + ", over the limit of " + Sizes.text(limit));
+}
+}
 
     /** The trader's position in this direction were every open order on that side to fill, for a ledger whose own positions are incomplete. */
     static long reachByArchive(Ledger ledger, OrderKey key, Side side, Holding stored) {

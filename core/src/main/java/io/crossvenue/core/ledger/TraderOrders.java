@@ -1,5 +1,7 @@
 package io.crossvenue.core.ledger;
 
+import java.util.Set;
+import java.util.TreeSet;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
@@ -40,7 +42,10 @@ public final class TraderOrders {
     /** Null unless a position has been asked for while the ledger's own were incomplete. */
     private @Nullable Exposures exposures;
 
-    TraderOrders(OrderTable table, int trader) {
+    /** The numbers of the open orders. Null until a reduce-only order first needs them. */
+private @Nullable Map<String, Set<Long>> openByContract;
+
+TraderOrders(OrderTable table, int trader) {
         this.trader = trader;
         this.table = table;
         byNumber = new SortedLongs();
@@ -71,6 +76,25 @@ public final class TraderOrders {
     }
 
     /** Oldest first. */
+public List<Order> openIn(String contract) {
+if (openByContract == null) {
+Map<String, Set<Long>> built = new HashMap<>();
+below(Long.MAX_VALUE, true).forEach(order -> indexOpen(built, order));
+openByContract = built;
+}
+return openByContract.getOrDefault(contract, Set.of()).stream().map(table::get).toList();
+}
+
+private static void indexOpen(Map<String, Set<Long>> index, Order order) {
+Set<Long> numbers = index.computeIfAbsent(order.key().contract(), contract -> new TreeSet<>());
+if (!order.isFinal()) {
+numbers.add(order.number());
+} else if (numbers.remove(order.number()) && numbers.isEmpty()) {
+index.remove(order.key().contract());
+}
+}
+
+/** Oldest first. */
     Stream<Order> all() {
         return table.walk(0, from -> byNumber.keyAbove(from, state -> true));
     }
@@ -112,7 +136,10 @@ public final class TraderOrders {
         if (old == null || old.isFinal() != order.isFinal()) {
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
         }
-        if (old == null) {
+        if (openByContract != null && (old == null || old.isFinal()) != order.isFinal()) {
+indexOpen(openByContract, order);
+}
+if (old == null) {
             byKey.add(KeyHashes.of(order.key()), number);
         }
         if (!order.amendments().isEmpty()) {

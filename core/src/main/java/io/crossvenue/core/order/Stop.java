@@ -34,7 +34,11 @@ public enum Stop {
     VENUE_UNAVAILABLE(Status.CANCELLED),
     /** An immediate order found size within its limit that a fee, a tick or a least size rules out. */
     LISTING_TERMS(Status.CANCELLED),
-    /** The lease that it was sent under has lapsed. */
+    /** An immediate order found size within its limit on a venue where the desk's cash cannot pay for it. */
+NO_FUNDS(Status.CANCELLED),
+/** A reduce-only order has closed all that it can. */
+NOTHING_TO_CLOSE(Status.CANCELLED),
+/** The lease that it was sent under has lapsed. */
     LEASE(Status.CANCELLED);
 
     private final Status unlessFilled;

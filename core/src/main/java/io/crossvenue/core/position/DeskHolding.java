@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import java.util.Arrays;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Side;
 import java.util.List;
@@ -8,24 +9,29 @@ import java.util.List;
  * All traders' positions in one contract, added up.
  *
  * @param traders those who have traded it
+ * @param byVenue the sizes, by the places of their venues in the list of a {@link PositionFormat}
  */
-public record DeskHolding(long size, long openBuy, long openSell, List<String> traders) {
-    static final DeskHolding NONE = new DeskHolding(0, 0, 0, List.of());
+@SuppressWarnings("ArrayRecordComponent") // It is copied before each change.
+public record DeskHolding(long size, long openBuy, long openSell, List<String> traders, long[] byVenue) {
+    static final DeskHolding NONE = new DeskHolding(0, 0, 0, List.of(), new long[0]);
 
     public long open(Side side) {
         return side == Side.BUY ? openBuy : openSell;
     }
 
-    DeskHolding after(String trader, TraderPosition was, TraderPosition now) {
+    DeskHolding after(String trader, TraderPosition was, TraderPosition now, List<String> venues) {
+long[] sizes = Arrays.copyOf(byVenue, venues.size());
+was.parts().forEach(part -> sizes[venues.indexOf(part.venue())] -= part.cost().size());
+now.parts().forEach(part -> sizes[venues.indexOf(part.venue())] += part.cost().size());
         return new DeskHolding(
                 size + now.size() - was.size(),
                 openBuy + now.openBuy() - was.openBuy(),
                 openSell + now.openSell() - was.openSell(),
-                now.hasTraded() && !was.hasTraded() ? GrowingList.plus(traders, trader) : traders);
+                now.hasTraded() && !was.hasTraded() ? GrowingList.plus(traders, trader) : traders, sizes);
     }
 
     DeskHolding onlyOpenOrders() {
-        return new DeskHolding(0, openBuy, openSell, List.of());
+        return new DeskHolding(0, openBuy, openSell, List.of(), NONE.byVenue);
     }
 
     boolean isEmpty() {

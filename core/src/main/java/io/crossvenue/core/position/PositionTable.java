@@ -56,7 +56,13 @@ final class PositionTable {
         return contracts.getOrDefault(contract, DeskHolding.NONE);
     }
 
-    List<String> contracts() {
+    long onVenue(String contract, String venue) {
+long[] sizes = in(contract).byVenue();
+int place = venues.indexOf(venue);
+return place >= 0 && place < sizes.length ? sizes[place] : 0;
+}
+
+List<String> contracts() {
         return new ArrayList<>(contracts.keySet());
     }
 
@@ -104,7 +110,7 @@ final class PositionTable {
     }
 
     private void sum(String trader, String contract, TraderPosition was, TraderPosition now) {
-        keep(contract, in(contract).after(trader, was, now));
+        keep(contract, in(contract).after(trader, was, now, venues));
     }
 
     private void keep(String contract, DeskHolding holding) {

@@ -55,7 +55,12 @@ public final class Positions {
         return table.in(contract);
     }
 
-    /** Those in which anyone has a position. */
+    /** The whole desk's position, which is all that the venue sees. */
+public long onVenue(String contract, String venue) {
+return table.onVenue(contract, venue);
+}
+
+/** Those in which anyone has a position. */
     public List<String> contracts() {
         return table.contracts();
     }

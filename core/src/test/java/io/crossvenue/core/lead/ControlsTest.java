@@ -105,7 +105,7 @@ class ControlsTest {
 
     @Test
     void aDeskCanRequireAnEnterByThatIsNotFarAhead() {
-        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 10_000)));
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 10_000, 0)));
         Terms bid = new Terms(Side.BUY, Outcome.YES, 10_00, 1_000, GTC, 0);
         LongFunction<Terms> within =
                 millis -> bid.with(OrderOptions.NONE.withEnterByMicros(shard.time.wallMicros() + millis * 1_000));

@@ -1,5 +1,7 @@
 package io.crossvenue.router.call;
 
+import java.util.Map;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
@@ -90,7 +92,10 @@ public sealed interface Notice {
     /** Positions or their sums, which count the shard's trades through this version. */
     record PositionsAre(long id, List<Valuation> rows, RetiredTotal retired, long version) implements Notice {}
 
-    /** A quote. */
+    /** By venue, for those that have reported one to the shard's leader. */
+record BalancesAre(long id, Map<String, VenueFunds.Balance> balances) implements Notice {}
+
+/** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}
 
     /** The shard's health. */

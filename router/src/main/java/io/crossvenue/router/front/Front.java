@@ -1,5 +1,7 @@
 package io.crossvenue.router.front;
 
+import java.util.Map;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -181,6 +183,12 @@ public interface Front {
 
     /** Each shard's sums of its positions, which {@link Grouping#join} joins. An empty name stands for all. */
     CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
+
+    /** Enters an operator's reduce-only order in a trader's name. It passes that trader's kill switch. */
+CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing);
+
+/** By venue: the newest balance that it has reported to any shard's leader. */
+CompletableFuture<Map<String, VenueFunds.Balance>> balances();
 
     default CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return book(contract, outcome, MergedBook.WHOLE);

@@ -131,7 +131,9 @@ public final class OrderClient {
 
         @Override
         public void message(FixFields message) {
-            if (MassStatusCodec.isReply(message)) {
+            if (BalanceCodec.isBalance(message)) {
+BalanceCodec.read(message, listener);
+} else if (MassStatusCodec.isReply(message)) {
                 massStatus.read(message, listener::received);
             } else {
                 listener.received(ReplyReader.read(message));
@@ -163,6 +165,9 @@ public final class OrderClient {
         void heartbeat(long venueMicros);
 
         void received(Reply reply);
+
+/** The account's cash, and how much of it resting orders leave free. */
+default void balance(long cashMicros, long freeMicros) {}
 
         /** All the replies that arrived together have been heard. */
         default void readEnded() {}

@@ -59,7 +59,15 @@ public final class Account {
         return funded ? BigDecimal.valueOf(balanceMicros, 6) : null;
     }
 
-    public void setCash(BigDecimal dollars) {
+    /** The cash, and how much of it resting children leave free. */
+public record Balance(long cashMicros, long freeMicros) {}
+
+/** Null at a venue that takes any order. */
+public @Nullable Balance balance() {
+return funded ? new Balance(balanceMicros, balanceMicros - heldMicros) : null;
+}
+
+public void setCash(BigDecimal dollars) {
         funded = true;
         balanceMicros = dollars.movePointRight(6).longValueExact();
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.venue.gateway;
 
+import io.crossvenue.venue.account.Account;
+import java.util.List;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.engine.Engine;
@@ -89,4 +91,10 @@ public final class OrderGateway implements OrderPort {
             engine.cancelAll(child -> child.connection() == link.number, Reply.Reason.NONE);
         }
     }
+
+public void tell(Account.Balance balance) {
+if (!stalled) {
+List.copyOf(links).forEach(link -> link.tell(balance));
+}
+}
 }

@@ -1,5 +1,7 @@
 package io.crossvenue.venue.gateway;
 
+import io.crossvenue.venue.account.Account;
+import io.crossvenue.venuefix.orders.BalanceCodec;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
@@ -28,6 +30,7 @@ final class OrderLink implements FixConnection.Listener {
     private @Nullable DeskSession session;
     private boolean answered;
     private int onTheWay;
+private Account.@Nullable Balance told;
 
     OrderLink(Context context, OrderGateway gateway, long number) {
         this.context = context;
@@ -108,7 +111,19 @@ final class OrderLink implements FixConnection.Listener {
         });
     }
 
-    void requestResend(int messages) {
+    /** Sends the balance, unless this connection has had it. */
+void tell(Account.Balance balance) {
+if (answered && !balance.equals(told)) {
+told = balance;
+travel(outbound, Context.nanos(context.settings().reportLagMs()), () -> gateway.recorder.afterWriting(() -> {
+if (fix.isOpen()) {
+BalanceCodec.send(fix, balance.cashMicros(), balance.freeMicros());
+}
+}));
+}
+}
+
+void requestResend(int messages) {
         if (answered) {
             fix.requestResend(messages);
         }

@@ -42,7 +42,9 @@ final class Causes {
             case TIME_UP -> "worked for as long as it may";
             case SETTLED -> "a child order was settled by hand";
             case FILL_CAP -> "reached the cap on fills";
-            case LEASE -> "its lease has lapsed";
+            case NO_FUNDS -> "the size within the limit is on a venue where the desk has too little cash";
+case NOTHING_TO_CLOSE -> "nothing is left to close";
+case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";
             case RELISTED -> "the contract's symbols have changed";
@@ -57,7 +59,8 @@ final class Causes {
             case VENUES_HALTED -> "its venues have halted trading";
             case VENUES_REJECTING -> "its venues keep rejecting its child orders";
             case BELOW_MIN_SIZE -> "what is left is below its venues' minimum size";
-            case NO_PRICE -> "no price is both within its limit and short of the other side";
+            case NO_FUNDS -> "the desk has too little cash on its venues";
+case NO_PRICE -> "no price is both within its limit and short of the other side";
             case VENUES_BUSY -> "its venues are logging on, or at their message limits";
             case CHILD_CAP -> "it is at its cap on child orders, until an operator resumes it";
             case ON_HALTED_VENUE -> "a child order rests on a venue that has halted trading";

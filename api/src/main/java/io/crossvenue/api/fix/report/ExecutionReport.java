@@ -114,7 +114,10 @@ public record ExecutionReport(
             out.micros(Tag.EXPIRE_TIME, terms.expireAtMicros());
         }
         writeAccount(out, terms.options().account());
-        if (terms.options().postOnly()) {
+        if (terms.options().reduceOnly()) {
+out.text(Tag.POSITION_EFFECT, Instructions.CLOSE);
+}
+if (terms.options().postOnly()) {
             out.text(Tag.EXEC_INST, Instructions.POST_ONLY);
         }
     }

@@ -16,19 +16,21 @@ public record Instructions(
         @Nullable String destinations,
         @Nullable Long workForMillis,
         @Nullable BigDecimal payForSpeed,
-        @Nullable Long enterByMicros) {
+        @Nullable Long enterByMicros, @Nullable String positionEffect) {
 
     /** ExecInst's "participate, do not initiate". */
     public static final String POST_ONLY = "6";
 
-    static Instructions read(Inbound message) {
+    public static final String CLOSE = "C";
+
+static Instructions read(Inbound message) {
         return new Instructions(
                 message.optionalText(Tag.ACCOUNT),
                 message.optionalText(Tag.EXEC_INST),
                 message.optionalText(Tag.EX_DESTINATION),
                 message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null,
                 message.has(Tag.PAY_FOR_SPEED) ? message.decimal(Tag.PAY_FOR_SPEED) : null,
-                message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null);
+                message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null, message.optionalText(Tag.POSITION_EFFECT));
     }
 
     /** These options with what is stated in place of theirs, or a {@link Refusal}. */
@@ -41,7 +43,10 @@ public record Instructions(
             Refusal.require(execInst.equals(POST_ONLY), "ExecInst(18) is not supported, except for 6 (post only)");
             options = options.withPostOnly(true);
         }
-        if (destinations != null) {
+        if (positionEffect != null) {
+options = options.withReduceOnly(positionEffect.equals(CLOSE));
+}
+if (destinations != null) {
             options = options.withVenues(List.of(destinations.strip().split("[ ,]+", -1)));
         }
         if (workForMillis != null) {

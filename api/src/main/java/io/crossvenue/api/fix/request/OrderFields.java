@@ -96,7 +96,8 @@ public record OrderFields(
         OrderOptions stated = instructions.over(options);
         keep("Account(1)", options.account().isEmpty() || stated.account().equals(options.account()));
         keep("ExecInst(18)", stated.postOnly() == options.postOnly());
-        keep("ExDestination(100)", stated.venues().equals(options.venues()));
+        keep("PositionEffect(77)", stated.reduceOnly() == options.reduceOnly());
+keep("ExDestination(100)", stated.venues().equals(options.venues()));
         keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
         keep("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", Objects.equals(stated.payForSpeed(), options.payForSpeed()));
 

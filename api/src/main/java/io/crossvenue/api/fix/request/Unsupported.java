@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix.request;
 
+import io.crossvenue.fix.Tag;
 import io.crossvenue.api.fix.session.Inbound;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ final class Unsupported {
             new Instruction("SettlType", 63, "0"),
             new Instruction("SettlDate", 64),
             new Instruction("SymbolSfx", 65),
-            new Instruction("PositionEffect", 77, "O"),
+            new Instruction("PositionEffect", Tag.POSITION_EFFECT, "O", Instructions.CLOSE),
             new Instruction("StopPx", 99),
             new Instruction("MinQty", 110),
             new Instruction("MaxFloor", 111),

@@ -23,6 +23,7 @@ public final class ChildEffects {
 
     public void proposed(Order order, Child child) {
         liquidity.opened(order, child);
+liquidity.costs.proposed(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);
@@ -48,6 +49,7 @@ public final class ChildEffects {
             book.resize(Liquidity.ownChild(order, child), child.atRisk());
             book.arrives(child.id(), when);
             liquidity.restingSizes.acknowledged(order, child);
+liquidity.gateway(child).funds().answered(child.id());
         }
     }
 
@@ -116,6 +118,7 @@ public final class ChildEffects {
             book.markGone(ours.side(), ours.price(), when);
         }
         liquidity.closed(order, child);
+liquidity.costs.ended(order, child);
         liquidity.restingSizes.ended(order, child);
         sweep.childEnded(book, liquidity.feed(child.venue()));
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
+import java.util.Objects;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
@@ -21,10 +22,12 @@ final class Offers {
     /** A broken feed is expected back for this long after its last batch. */
     private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
-    private final Liquidity liquidity;
+    final VenueCaps caps;
+private final Liquidity liquidity;
     private final OrderScheduler scheduler;
 
-    Offers(Liquidity liquidity, OrderScheduler scheduler) {
+    Offers(VenueCaps caps, Liquidity liquidity, OrderScheduler scheduler) {
+this.caps = caps;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
     }
@@ -130,11 +133,11 @@ final class Offers {
     /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
     Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
-        return inTheWay(taker, offer).isEmpty()
-                ? offer.inAllRounds(
+        Offer all = inTheWay(taker, offer).isEmpty() ? offer.inAllRounds(
                         taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
                 : offer.inAllRounds(
                         taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, false));
+return Objects.requireNonNullElse(caps.trim(taker, all), offer);
     }
 
     /** What the books whose feeds have just broken had for the order, if it has time to wait for them. It is all in doubt. */
@@ -152,14 +155,14 @@ final class Offers {
     private @Nullable Offer stale(Taker taker, Book book) {
         Side side = taker.side();
         return justBroke(book) && !taker.terms().options().postOnly()
-                ? Offer.of(
+                ? caps.trim(taker, Offer.of(
                         book,
                         book.staleSide(side.opposite()),
                         liquidity.rules(book),
                         taker.terms(),
                         taker.size(),
                         anyPrice(side),
-                        free(taker, book, false))
+                        free(taker, book, false)))
                 : null;
     }
 
@@ -222,7 +225,7 @@ final class Offers {
     private @Nullable Offer offer(Taker taker, Book book, int reach, Offer.FreeSize free) {
         return taker.terms().options().postOnly()
                 ? null
-                : Offer.of(book, liquidity.rules(book), taker.terms(), taker.size(), reach, free);
+                : caps.trim(taker, Offer.of(book, liquidity.rules(book), taker.terms(), taker.size(), reach, free));
     }
 
     private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {

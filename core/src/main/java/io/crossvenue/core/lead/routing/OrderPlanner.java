@@ -153,12 +153,18 @@ final class OrderPlanner {
         } else if (asideNs > 0) {
             steps.add(new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs));
         } else {
-            rest(order, taker.work(), size, steps);
+            rest(order, taker, size, steps);
         }
     }
 
-    private void rest(Order order, OrderWork work, long size, List<PlanStep> steps) {
-        Predicate<Book> usable = book -> scheduler.usable(order, work, book);
+    private void rest(Order order, Taker taker, long wanted, List<PlanStep> steps) {
+Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);
+long size = offers.caps.restable(taker, wanted, open);
+if (size == 0) {
+steps.add(new PlanStep.Unplaced(offers.caps.whyUnrestable(taker, open)));
+return;
+}
+Predicate<Book> usable = open.and(book -> offers.caps.most(taker, book, taker.terms().yesLimit(), size) == size);
         boolean withdrawn = order.hold() == Hold.EXPIRING;
         RestingPlacement.Place place = resting.place(
                 order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));

@@ -48,6 +48,7 @@ public final class Routing implements Decisions.Decider {
     public final OrderScheduler scheduler;
     private final ReservedPrices reserved;
     private final Holds holds;
+private final VenueCaps caps;
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
@@ -82,7 +83,8 @@ public final class Routing implements Decisions.Decider {
         queued = new WaitingOrders(liquidity, scheduler, time);
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
-        Offers offers = new Offers(liquidity, scheduler);
+        caps = new VenueCaps(proposals, liquidity);
+Offers offers = new Offers(caps, liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
@@ -110,7 +112,8 @@ public final class Routing implements Decisions.Decider {
     /** Decides for an order that has just been submitted, which always gets one round. */
     public void arrive(long number, TakingPlan surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
-        work.arrival = surveyed;
+        caps.arrived(proposals.order(number));
+work.arrival = surveyed;
         decide(number);
         work.arrival = null;
     }
@@ -161,8 +164,11 @@ public final class Routing implements Decisions.Decider {
         } else if (Market.closed(liquidity.books(order))
                 || liquidity.ended(order.key().contract())) {
             stop(order, Stop.CONTRACT_CLOSED);
-        } else {
+        } else if (caps.closedAll(order)) {
+stop(order, Stop.NOTHING_TO_CLOSE);
+} else {
             holds.followClocks(order);
+caps.withdrawExcess(order);
         }
         order = proposals.order(number);
         Terms wanted = order.amending();
@@ -215,7 +221,7 @@ public final class Routing implements Decisions.Decider {
 
     private List<PlanStep.Wait> route(Order order, OrderWork work) {
         recalls.endMove(order, work);
-        long size = order.free() - work.waiting.blockedSize();
+        long size = caps.routable(order) - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
             return List.of();
         }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -106,7 +107,8 @@ final class UnusedSize {
             } else if (ofVenue != null) {
                 why = ofVenue;
             } else if (ours.unclaimed(side, yesPrice, others) > taken && offered < terms.size()) {
-                why = blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
+                Why cap = offers.caps.why(taker, book, yesPrice, Math.max(offered + Sizes.ONE, liquidity.rules(book).minTakingSize()));
+why = cap != null ? cap : blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
             } else if (others > taken && offered < terms.size()) {
                 why = Why.CLAIMED;
             }

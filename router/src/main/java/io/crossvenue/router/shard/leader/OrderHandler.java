@@ -99,7 +99,7 @@ public final class OrderHandler {
                             budget.checkSubmit(ahead().orders());
                             budget.checkPosition(ahead().positions(), key);
                             return term.leader.submit(
-                                    key, call.terms(), checked, lastWord.date().earliestMicros());
+                                    key, call.terms(), checked, lastWord.date().earliestMicros(), caller.by());
                         }),
                         true);
             } else if (earlier.key().equals(key) && earlier.submitted().sameAs(call.terms())) {

@@ -1,5 +1,8 @@
 package io.crossvenue.router.shard.replica;
 
+import java.util.Map;
+import java.util.TreeMap;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -20,7 +23,8 @@ record ShardCalls(
         handlers.on(Call.ReadIndex.class, (caller, read) -> readIndex(caller));
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
         handlers.on(Call.CheckHeard.class, this::checkHeard);
-        handlers.on(Call.Waive.class, this::waive);
+        handlers.on(Call.ShowBalances.class, (caller, show) -> showBalances(caller));
+handlers.on(Call.Waive.class, this::waive);
     }
 
     private void readIndex(Caller caller) {
@@ -43,7 +47,13 @@ record ShardCalls(
                 .ifPresentOrElse(caller::refuse, () -> term.tellWhenCommitted(caller, new Notice.Saved(caller.id()))));
     }
 
-    private void waive(Caller caller, Call.Waive waive) {
+    private void showBalances(Caller caller) {
+Map<String, VenueFunds.Balance> balances = new TreeMap<>();
+committed.desk().venues().forEach(venue -> balances.computeIfAbsent(venue.name(), name -> term.leader.gateway(name).funds().reported()));
+caller.tell(new Notice.BalancesAre(caller.id(), balances));
+}
+
+private void waive(Caller caller, Call.Waive waive) {
         context.lastWord(caller).checkAge();
         term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by()));
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
