@@ -50,5 +50,5 @@ This was the core alone. The archive's holdings still stay on disk for good.
 
 ## A name stands for one market
 
-A holding is a sum under a trader's and a contract's name. Starting it afresh for a new market would need the contract's generation in every stored order, or a step in each replica's archive that copies from peers would have to repeat.
-So an edit that may point a held name at another market is refused, and so is a retired name whose holdings are not all 0. That needed an index of holdings by contract (`HolderIndex`), which an older archive builds when it is first opened.
+A position is kept under its contract's name, so an edit that may point a held name at another market is refused.
+While positions were sums in the archive, a retired name whose sums were not 0 could never return. They are now [in the ledger](positions-in-the-ledger.md), and leave it when the contract retires.

@@ -38,7 +38,8 @@ public final class DeskCsv {
             "position",
             "messagesPerSec",
             "children",
-            "enterWithinMs", "deskPosition");
+            "enterWithinMs",
+            "deskPosition");
 
     /** What spreadsheets, databases and people put in a cell that has no value. */
     private static final Pattern NO_VALUE =
@@ -192,7 +193,8 @@ public final class DeskCsv {
                 limit(row, "position", true),
                 limit(row, "messagesPerSec", true),
                 limit(row, "children", true),
-                limit(row, "enterWithinMs", true), limit(row, "deskPosition", true));
+                limit(row, "enterWithinMs", true),
+                limit(row, "deskPosition", true));
     }
 
     private static @Nullable String limit(Sheet.Row row, String column, boolean whole) {

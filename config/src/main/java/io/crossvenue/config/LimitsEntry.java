@@ -18,7 +18,8 @@ public record LimitsEntry(
         @Nullable String position,
         @Nullable String messagesPerSec,
         @Nullable String children,
-        @Nullable String enterWithinMs, @Nullable String deskPosition) {
+        @Nullable String enterWithinMs,
+        @Nullable String deskPosition) {
     /** Removes a limit. A trader who has none of their own has the desk's. */
     public static final String NONE = "none";
 
@@ -47,7 +48,8 @@ public record LimitsEntry(
                         limit.whole("position", position, old.positionContracts(), Long.MAX_VALUE),
                         (int) limit.whole("messagesPerSec", messagesPerSec, old.messagesPerSec(), Integer.MAX_VALUE),
                         (int) limit.whole("children", children, old.children(), Limits.CHILDREN_MAX),
-                        (int) limit.whole("enterWithinMs", enterWithinMs, old.enterWithinMillis(), Integer.MAX_VALUE), limit.whole("deskPosition", deskPosition, old.deskPositionContracts(), Long.MAX_VALUE))
+                        (int) limit.whole("enterWithinMs", enterWithinMs, old.enterWithinMillis(), Integer.MAX_VALUE),
+                        limit.whole("deskPosition", deskPosition, old.deskPositionContracts(), Long.MAX_VALUE))
                 .checked();
     }
 

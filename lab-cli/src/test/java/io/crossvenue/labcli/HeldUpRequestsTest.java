@@ -69,6 +69,7 @@ class HeldUpRequestsTest {
     /** Their targets' state decides, so only their age refuses them. {@code PlacementCallsTest} overtakes the last. */
     private static final List<Call> LAPSING = List.of(
             new Call("submitOrder", TERMS + "'clientOrderId':'held'}", ""),
+            new Call("closeForTrader", TERMS + "'clientOrderId':'for','reduceOnly':true}", "T0"),
             new Call("renewLease", "{'ttlMs':60000}", "held"),
             new Call("resumeOrder", "", "QUOTE"),
             new Call("settleChild", "{'note':'a drill','fills':[]}", "QUOTE-1"),

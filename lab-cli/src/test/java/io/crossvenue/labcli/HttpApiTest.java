@@ -200,9 +200,18 @@ class HttpApiTest {
         api.call(200, operator, "listAdjustments", "", "contract=SNOW");
         api.call(409, operator, "retireContract", "", "SNOW");
         api.call(200, trader, "listPositions", "");
-api.call(200, operator, "listBalances", "");
-api.call(200, operator, "bookAdjustment", "{'id':'a2','trader':'T1','contract':'C0','venue':'alder','size':5,'price':'0.40'}");
-api.call(201, operator, "closeForTrader", "{'clientOrderId':'for','contract':'C0','side':'sell','size':5,'limit':'0.99','timeInForce':'ioc','reduceOnly':true}", "T1");
+        api.call(200, operator, "listBalances", "");
+        api.call(
+                200,
+                operator,
+                "bookAdjustment",
+                "{'id':'a2','trader':'T1','contract':'C0','venue':'alder','size':5,'price':'0.40'}");
+        api.call(
+                201,
+                operator,
+                "closeForTrader",
+                "{'clientOrderId':'for','contract':'C0','side':'sell','size':5,'limit':'0.99','timeInForce':'ioc','reduceOnly':true}",
+                "T1");
         api.call(200, operator, "sumPositions", "", "by=event");
         api.call(200, operator, "withdrawResults", "", "SNOW");
         api.call(200, operator, "resolveContract", "{'payout':'1'}", "SNOW");

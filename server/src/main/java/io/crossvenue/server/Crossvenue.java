@@ -1,10 +1,10 @@
 package io.crossvenue.server;
 
-import io.crossvenue.client.trade.CloseCommand;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
 import io.crossvenue.client.trade.CancelOrdersCommand;
+import io.crossvenue.client.trade.CloseCommand;
 import io.crossvenue.client.trade.ExplainCommand;
 import io.crossvenue.client.trade.ExportCommand;
 import io.crossvenue.client.trade.LeaseCommand;
@@ -57,7 +57,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
             LeaseCommand.class,
             ListCommand.class,
             PositionsCommand.class,
-CloseCommand.class,
+            CloseCommand.class,
             WatchCommand.class,
             ExplainCommand.class,
             ExportCommand.class,

@@ -38,14 +38,14 @@ public interface OrderSession extends VenueConnection {
         }
 
         /**
- * The account's balance, in millionths of a dollar. A prefunded venue's adapter gives it after each logon, and then when it
- * changes or about once a second.
- *
- * @param freeMicros the cash, less what resting orders hold
- */
-default void balance(long cashMicros, long freeMicros) {}
+         * The account's balance, in millionths of a dollar. A prefunded venue's adapter gives it after each logon, and then when it
+         * changes or about once a second.
+         *
+         * @param freeMicros the cash, less what resting orders hold
+         */
+        default void balance(long cashMicros, long freeMicros) {}
 
-void statusPage(StatusPage page);
+        void statusPage(StatusPage page);
 
         void correctionPage(CorrectionPage page);
 

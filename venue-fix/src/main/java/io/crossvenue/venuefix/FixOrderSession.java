@@ -116,12 +116,12 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
-public void balance(long cashMicros, long freeMicros) {
-readEnded();
-router.balance(cashMicros, freeMicros);
-}
+    public void balance(long cashMicros, long freeMicros) {
+        readEnded();
+        router.balance(cashMicros, freeMicros);
+    }
 
-@Override
+    @Override
     public void heartbeat(long venueMicros) {
         readEnded();
         router.heartbeat(venueMicros);

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Venue {
     private static final long BALANCE_NS = 100_000_000;
-private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final Context context;
     private final FinishedChildren finished;
@@ -63,7 +63,7 @@ private static final long STATS_NS = TimeUnit.SECONDS.toNanos(1);
     private final OrderPort gateway;
     private final MarketDriver market;
     private final GivenBooks givenBooks;
-private boolean tellsBalance;
+    private boolean tellsBalance;
     private final Address fixAddress;
     private final Address feedAddress;
     private long undoCount;
@@ -301,21 +301,21 @@ private boolean tellsBalance;
     private void setCash(@Nullable BigDecimal dollars) {
         if (dollars != null) {
             account.setCash(dollars);
-recorder.cashSet(dollars);
-}
-if (!tellsBalance) {
-tellBalance();
-}
-}
+            recorder.cashSet(dollars);
+        }
+        if (!tellsBalance) {
+            tellBalance();
+        }
+    }
 
-private void tellBalance() {
-Account.Balance balance = account.balance();
-tellsBalance = balance != null;
-if (balance != null) {
-gateway.tell(balance);
-loop().schedule(BALANCE_NS, this::tellBalance);
-}
-}
+    private void tellBalance() {
+        Account.Balance balance = account.balance();
+        tellsBalance = balance != null;
+        if (balance != null) {
+            gateway.tell(balance);
+            loop().schedule(BALANCE_NS, this::tellBalance);
+        }
+    }
 
     private void recordStatsEachSecond() {
         recordStats();

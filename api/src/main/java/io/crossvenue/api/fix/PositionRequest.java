@@ -1,60 +1,76 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.report.PositionReports;
 import io.crossvenue.api.fix.request.ApplicationRequest;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.position.Valuation;
 import java.util.ArrayList;
 import java.util.Comparator;
-import io.crossvenue.core.desk.Desk;
 import java.util.List;
 import java.util.Objects;
-import io.crossvenue.api.fix.report.PositionReports;
-import io.crossvenue.core.position.Valuation;
+
 /** Answers one RequestForPositions. It reads all the positions first, since the acknowledgement says how many reports follow. */
 record PositionRequest(SessionContext sessionContext, ApplicationRequest.PositionList request, Runnable done) {
-private static final int PAGE_SIZE = 1_000;
+    private static final int PAGE_SIZE = 1_000;
 
-void start() {
-    String symbol = request.symbol();
-    Desk desk = sessionContext.front().desk();
-    if (!request.snapshot()) {
-        refuse("PosReqType(724) must be 0, and SubscriptionRequestType(263) 0 (snapshot)");
-    } else if (symbol != null && desk.contract(symbol) == null) {
-        refuse(desk.whyNoContract(symbol));
-    } else {
-        readAfter("", new ArrayList<>());
+    void start() {
+        String symbol = request.symbol();
+        Desk desk = sessionContext.front().desk();
+        if (!request.snapshot()) {
+            refuse("PosReqType(724) must be 0, and SubscriptionRequestType(263) 0 (snapshot)");
+        } else if (symbol != null && desk.contract(symbol) == null) {
+            refuse(desk.whyNoContract(symbol));
+        } else {
+            readAfter("", new ArrayList<>());
+        }
     }
-}
 
-private void readAfter(String contract, List<Valuation> all) {
-    sessionContext.calls().call(
-        () -> sessionContext.front().positions(sessionContext.trader().name(), Objects.requireNonNullElse(request.symbol(), ""), contract, PAGE_SIZE),
-        page -> {
-            page.rows().stream().sorted(Comparator.comparing(Valuation::name)).limit(PAGE_SIZE).forEachOrdered(all::add);
-            if (page.rows().size() < PAGE_SIZE) {
-                report(all);
-            } else {
-                readAfter(all.get(all.size() - 1).name(), all);
-            }
-        },
-        refusal -> refuse(refusal.detail()));
-}
+    private void readAfter(String contract, List<Valuation> all) {
+        sessionContext
+                .calls()
+                .call(
+                        () -> sessionContext
+                                .front()
+                                .positions(
+                                        sessionContext.trader().name(),
+                                        Objects.requireNonNullElse(request.symbol(), ""),
+                                        contract,
+                                        PAGE_SIZE),
+                        page -> {
+                            page.rows().stream()
+                                    .sorted(Comparator.comparing(Valuation::name))
+                                    .limit(PAGE_SIZE)
+                                    .forEachOrdered(all::add);
+                            if (page.rows().size() < PAGE_SIZE) {
+                                report(all);
+                            } else {
+                                readAfter(all.get(all.size() - 1).name(), all);
+                            }
+                        },
+                        refusal -> refuse(refusal.detail()));
+    }
 
-private void report(List<Valuation> all) {
-    PositionReports reports = reports();
-    PagedAnswer listing = new PagedAnswer(sessionContext, refusal -> refuse(refusal.detail()));
-    reports.accepted(all.size());
-    all.forEach(position -> listing.add(last -> reports.report(position, all.size()), () -> {}));
-    listing.sendAllButTheNewest(() -> {
-        listing.end();
+    private void report(List<Valuation> all) {
+        PositionReports reports = reports();
+        PagedAnswer listing = new PagedAnswer(sessionContext, refusal -> refuse(refusal.detail()));
+        reports.accepted(all.size());
+        all.forEach(position -> listing.add(last -> reports.report(position, all.size()), () -> {}));
+        listing.sendAllButTheNewest(() -> {
+            listing.end();
+            done.run();
+        });
+    }
+
+    private void refuse(String why) {
+        reports().rejected(why);
         done.run();
-    });
-}
+    }
 
-private void refuse(String why) {
-    reports().rejected(why);
-    done.run();
-}
-
-private PositionReports reports() {
-    return new PositionReports(sessionContext.sink(), request.origin(), sessionContext.trader().name(), sessionContext.front().clockMicros());
-}
+    private PositionReports reports() {
+        return new PositionReports(
+                sessionContext.sink(),
+                request.origin(),
+                sessionContext.trader().name(),
+                sessionContext.front().clockMicros());
+    }
 }

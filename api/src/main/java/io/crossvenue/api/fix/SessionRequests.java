@@ -103,12 +103,14 @@ final class SessionRequests {
         } else if (request instanceof ApplicationRequest.Trades trades) {
             takeListing(request, done -> new StatusRequest(sessionContext, done).trades(trades));
         } else if (request instanceof ApplicationRequest.PositionList list) {
-takeListing(request, done -> new PositionRequest(sessionContext, list, done).start());
-} else if (!request.origin().type().equals("j")) {
+            takeListing(request, done -> new PositionRequest(sessionContext, list, done).start());
+        } else if (!request.origin().type().equals("j")) {
             sessionContext
                     .answers()
                     .rejectMessage(
-                            request.origin(), Answers.UNSUPPORTED_TYPE, "MsgType(35) must be D, F, G, H, q, AF, AD or AN");
+                            request.origin(),
+                            Answers.UNSUPPORTED_TYPE,
+                            "MsgType(35) must be D, F, G, H, q, AF, AD or AN");
         }
     }
 

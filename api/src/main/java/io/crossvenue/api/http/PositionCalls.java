@@ -1,15 +1,15 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.JsonFields;
-import io.crossvenue.api.json.OrderJson;
-import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.api.json.JsonOut;
+import io.crossvenue.api.json.OrderJson;
 import io.crossvenue.api.json.PositionJson;
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.router.front.Front;
@@ -58,20 +58,30 @@ final class PositionCalls {
     }
 
     CompletableFuture<HttpAnswer> closeFor(HttpCall call) {
-JsonFields body = call.body(OrderJson.ORDER_FIELDS);
-OrderKey key = OrderJson.key(DeskEditor.known("trader", call.path("trader"), front.desk()::trader).name(), body);
-Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
-Refusal.require(terms.options().reduceOnly(), "an order for a trader must have reduceOnly");
-return front.closeFor(call.trader().name(), key, terms, call.timing()).thenCompose(accepted -> OrderCalls.answer(call, OrderCalls.submitStatus(accepted), accepted.order()));
-}
+        JsonFields body = call.body(OrderJson.ORDER_FIELDS);
+        OrderKey key = OrderJson.key(
+                DeskEditor.known("trader", call.path("trader"), front.desk()::trader)
+                        .name(),
+                body);
+        Terms terms = OrderJson.terms(body, body.choice("timeInForce", TimeInForce.class));
+        Refusal.require(terms.options().reduceOnly(), "an order for a trader must have reduceOnly");
+        return front.closeFor(call.trader().name(), key, terms, call.timing())
+                .thenCompose(accepted -> OrderCalls.answer(call, OrderCalls.submitStatus(accepted), accepted.order()));
+    }
 
-CompletableFuture<HttpAnswer> balances(HttpCall call) {
-call.query();
-return front.balances().thenApply(reported -> HttpAnswer.ok(front.desk().venues(), (out, venues) ->
- out.list("balances", venues, (each, venue) -> PositionJson.balance(each, venue.name(), reported.get(venue.name())))));
-}
+    CompletableFuture<HttpAnswer> balances(HttpCall call) {
+        call.query();
+        return front.balances()
+                .thenApply(reported -> HttpAnswer.ok(
+                        front.desk().venues(),
+                        (out, venues) -> out.list(
+                                "balances",
+                                venues,
+                                (each, venue) ->
+                                        PositionJson.balance(each, venue.name(), reported.get(venue.name())))));
+    }
 
-/** A misspelt name must not read as a flat position. */
+    /** A misspelt name must not read as a flat position. */
     private String contract(Query query) {
         String name = query.text("contract");
         if (!name.isEmpty() && front.desk().contract(name) == null) {

@@ -138,8 +138,8 @@ final class Routes {
         PositionCalls positions = new PositionCalls(apiThread.front());
         trader(GET, "/v1/positions", "listPositions", positions::list);
         operator(GET, "/positions", "sumPositions", positions::sum);
-operator(POST, "/traders/:trader/orders", "closeForTrader", positions::closeFor);
-operator(GET, "/balances", "listBalances", positions::balances);
+        operator(POST, "/traders/:trader/orders", "closeForTrader", positions::closeFor);
+        operator(GET, "/balances", "listBalances", positions::balances);
         add(
                 GET,
                 "/v1/fills",

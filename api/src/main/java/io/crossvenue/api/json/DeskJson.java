@@ -31,8 +31,15 @@ import java.util.function.ObjLongConsumer;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
 public final class DeskJson {
-    public static final List<String> LIMIT_FIELDS =
-            List.of("orderSize", "orderValue", "distance", "position", "messagesPerSec", "children", "enterWithinMs", "deskPosition");
+    public static final List<String> LIMIT_FIELDS = List.of(
+            "orderSize",
+            "orderValue",
+            "distance",
+            "position",
+            "messagesPerSec",
+            "children",
+            "enterWithinMs",
+            "deskPosition");
     private static final List<String> RATE_FIELDS = List.of("quadratic", "notional", "flat");
     private static final List<String> LISTING_FIELDS = List.of("venue", "symbol", "outcome");
     private static final int KEY_ID_LENGTH = 12;
@@ -53,7 +60,8 @@ public final class DeskJson {
                         body.numberOrWord("position"),
                         body.numberOrWord("messagesPerSec"),
                         body.numberOrWord("children"),
-                        body.numberOrWord("enterWithinMs"), body.numberOrWord("deskPosition"))
+                        body.numberOrWord("enterWithinMs"),
+                        body.numberOrWord("deskPosition"))
                 .over(old);
     }
 
@@ -111,7 +119,7 @@ public final class DeskJson {
         limit(out, "messagesPerSec", limits.messagesPerSec(), out::number, spellNone);
         limit(out, "children", limits.children(), out::number, spellNone);
         limit(out, "enterWithinMs", limits.enterWithinMillis(), out::number, spellNone);
-limit(out, "deskPosition", limits.deskPositionContracts(), out::number, spellNone);
+        limit(out, "deskPosition", limits.deskPositionContracts(), out::number, spellNone);
     }
 
     private static void limit(JsonOut out, String name, long value, ObjLongConsumer<String> write, boolean spellNone) {

@@ -44,7 +44,8 @@ public final class OrderJson {
             "workForMs",
             "payForSpeed",
             "venues",
-            "postOnly","reduceOnly",
+            "postOnly",
+            "reduceOnly",
             "account",
             "lease");
 
@@ -77,7 +78,9 @@ public final class OrderJson {
     }
 
     private static OrderOptions options(JsonFields body) {
-        OrderOptions options = OrderOptions.NONE.withPostOnly(body.has("postOnly") && body.flag("postOnly")).withReduceOnly(body.has("reduceOnly") && body.flag("reduceOnly"));
+        OrderOptions options = OrderOptions.NONE
+                .withPostOnly(body.has("postOnly") && body.flag("postOnly"))
+                .withReduceOnly(body.has("reduceOnly") && body.flag("reduceOnly"));
         if (body.has("workForMs")) {
             options = options.withWorkForMillis((int) body.whole("workForMs", 0, OrderOptions.WORK_FOR_MILLIS_MAX));
         }
@@ -170,9 +173,9 @@ public final class OrderJson {
             out.texts("venues", options.venues());
         }
         if (options.reduceOnly()) {
-out.flag("reduceOnly", true);
-}
-if (options.postOnly()) {
+            out.flag("reduceOnly", true);
+        }
+        if (options.postOnly()) {
             out.flag("postOnly", true);
         }
         out.textIfAny("account", options.account()).textIfAny("lease", options.lease());

@@ -1,10 +1,10 @@
 package io.crossvenue.api.json;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.Valuation;
 import io.crossvenue.router.front.Front;
+import org.jspecify.annotations.Nullable;
 
 /** Positions and their sums, as users see them. */
 public final class PositionJson {
@@ -51,15 +51,17 @@ public final class PositionJson {
     }
 
     public static void balance(JsonOut out, String venue, VenueFunds.@Nullable Balance balance) {
-out.text("venue", venue);
-if (balance == null) {
-out.nothing("cash").nothing("free").nothing("asOf");
-} else {
-out.money("cash", balance.cashMicros()).money("free", balance.freeMicros()).time("asOf", balance.asOfMicros());
-}
-}
+        out.text("venue", venue);
+        if (balance == null) {
+            out.nothing("cash").nothing("free").nothing("asOf");
+        } else {
+            out.money("cash", balance.cashMicros())
+                    .money("free", balance.freeMicros())
+                    .time("asOf", balance.asOfMicros());
+        }
+    }
 
-private static void money(JsonOut out, String name, boolean known, long micros) {
+    private static void money(JsonOut out, String name, boolean known, long micros) {
         if (known) {
             out.money(name, micros);
         } else {

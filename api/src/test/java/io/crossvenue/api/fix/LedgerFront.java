@@ -1,6 +1,5 @@
 package io.crossvenue.api.fix;
 
-import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -17,6 +16,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Command;
@@ -621,16 +621,16 @@ final class LedgerFront implements Front {
     }
 
     @Override
-public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
-throw new UnsupportedOperationException();
-}
+    public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        throw new UnsupportedOperationException();
+    }
 
-@Override
-public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
-throw new UnsupportedOperationException();
-}
+    @Override
+    public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
+        throw new UnsupportedOperationException();
+    }
 
-@Override
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         throw new UnsupportedOperationException();
     }

@@ -1,7 +1,5 @@
 package io.crossvenue.api.http;
 
-import java.util.Map;
-import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
@@ -16,6 +14,7 @@ import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.money.Sizes;
@@ -48,6 +47,7 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -350,17 +350,6 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
-return refuse(Refusal.Kind.UNAVAILABLE);
-}
-
-@Override
-public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
-return refuse(Refusal.Kind.UNAVAILABLE);
-}
-
-@Override
-    public CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         return onBook.get();
     }
@@ -388,6 +377,16 @@ return refuse(Refusal.Kind.UNAVAILABLE);
 
     @Override
     public CompletableFuture<ShardHealth> health(int shard) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 }

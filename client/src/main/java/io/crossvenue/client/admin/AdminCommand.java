@@ -21,7 +21,7 @@ import picocli.CommandLine.Command;
             SettleLostCommand.class,
             OversightCommands.Resume.class,
             DeskPositionsCommand.class,
-BalancesCommand.class,
+            BalancesCommand.class,
             ReconcileCommand.class,
             AdjustmentCommands.Book.class,
             AdjustmentCommands.Show.class,

@@ -82,9 +82,10 @@ final class RiskCommands {
         String children;
 
         @Option(names = "--desk-position", description = "As --position, for all traders together.")
-@Nullable String deskPosition;
+        @Nullable
+        String deskPosition;
 
-@Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
+        @Option(names = "--enter-within-ms", description = "Require an enterBy on every order, at most this far ahead.")
         @Nullable
         String enterWithinMs;
 
@@ -93,7 +94,8 @@ final class RiskCommands {
             JsonNode change = body().put("orderSize", orderSize)
                     .put("orderValue", orderValue)
                     .put("distance", distance)
-                    .put("position", position).put("deskPosition", deskPosition)
+                    .put("position", position)
+                    .put("deskPosition", deskPosition)
                     .put("messagesPerSec", messagesPerSec)
                     .put("children", children)
                     .put("enterWithinMs", enterWithinMs);

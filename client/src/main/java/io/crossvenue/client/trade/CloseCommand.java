@@ -1,72 +1,100 @@
 package io.crossvenue.client.trade;
 
-import io.crossvenue.client.ApiClient;
-import java.math.BigDecimal;
-import picocli.CommandLine.Command;
-import java.io.IOException;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.client.ApiClient;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Terms;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
-import io.crossvenue.core.Refusal;
-import java.math.RoundingMode;
-import io.crossvenue.core.money.Sizes;
-import java.util.stream.Stream;
-import io.crossvenue.core.order.Terms;
+
 /** Closes a position on every venue. It needs no id, since a second run can only close what the first has left. */
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
-@Command(name = "close", description = "Close a position on every venue where it is held. It exits with 1 if some is left.")
+@Command(
+        name = "close",
+        description = "Close a position on every venue where it is held. It exits with 1 if some is left.")
 public final class CloseCommand extends OrderCommands.Waiting {
-@Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
-String contract;
+    @Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
+    String contract;
 
-@Parameters(index = "1", arity = "0..1", paramLabel = "LIMIT", description = "The worst price of YES, net of fees. Default: any.")
-@Nullable String limit;
+    @Parameters(
+            index = "1",
+            arity = "0..1",
+            paramLabel = "LIMIT",
+            description = "The worst price of YES, net of fees. Default: any.")
+    @Nullable
+    String limit;
 
-@Option(names = "--trader", description = "For an operator: close this trader's position, even under the trader's kill switch.")
-@Nullable String trader;
+    @Option(
+            names = "--trader",
+            description = "For an operator: close this trader's position, even under the trader's kill switch.")
+    @Nullable
+    String trader;
 
-@Override
-protected boolean needsOperator() {
-    return trader != null;
-}
-
-@Override
-protected void run(ApiClient api) throws IOException, InterruptedException {
-    Refusal.require(!contract.isEmpty() && !"".equals(trader), "a name is empty");
-    List<BigDecimal> parts = parts(api);
-    if (parts.isEmpty()) {
-        err().println("crossvenue: nothing is held in " + contract);
+    @Override
+    protected boolean needsOperator() {
+        return trader != null;
     }
-    close(api, "sell", "0", parts.stream());
-    close(api, "buy", "1", parts.stream().map(BigDecimal::negate));
-    if (!noWait && !parts(api).isEmpty()) {
-        err().println("crossvenue: some of the position is still held; see 'positions'");
-        failAfterwards();
-    }
-}
 
-/** Closes the parts that are above 0. */
-private void close(ApiClient api, String side, String anyPrice, Stream<BigDecimal> parts) throws IOException, InterruptedException {
-    long size = parts.filter(part -> part.signum() > 0).reduce(BigDecimal.ZERO, BigDecimal::add).setScale(0, RoundingMode.CEILING).longValueExact();
-    if (size > 0) {
-        JsonNode order = body().put("clientOrderId", OrderCommands.freshId()).put("contract", contract).put("side", side)
-            .put("size", Math.min(size, Sizes.whole(Terms.SIZE_MAX))).put("limit", Objects.requireNonNullElse(limit, anyPrice))
-            .put("timeInForce", "ioc").put("reduceOnly", true).put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
-        String path = trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
-        follow(api, api.call("POST", path, order), OrderCommands::isFinal);
+    @Override
+    protected void run(ApiClient api) throws IOException, InterruptedException {
+        Refusal.require(!contract.isEmpty() && !"".equals(trader), "a name is empty");
+        List<BigDecimal> parts = parts(api);
+        if (parts.isEmpty()) {
+            err().println("crossvenue: nothing is held in " + contract);
+        }
+        close(api, "sell", "0", parts.stream());
+        close(api, "buy", "1", parts.stream().map(BigDecimal::negate));
+        if (!noWait && !parts(api).isEmpty()) {
+            err().println("crossvenue: some of the position is still held; see 'positions'");
+            failAfterwards();
+        }
     }
-}
 
-/** What is held on each venue that has any. */
-private List<BigDecimal> parts(ApiClient api) throws IOException, InterruptedException {
-    String path = trader == null ? "/v1/positions?" : "/v1/admin/positions?trader=" + ApiClient.escape(trader) + "&";
-    JsonNode position = api.get(path + "contract=" + ApiClient.escape(contract)).at("/positions/0");
-    if (position.has("carried")) {
-        throw new IllegalStateException("the position is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'");
+    /** Closes the parts that are above 0. */
+    private void close(ApiClient api, String side, String anyPrice, Stream<BigDecimal> parts)
+            throws IOException, InterruptedException {
+        long size = parts.filter(part -> part.signum() > 0)
+                .reduce(BigDecimal.ZERO, BigDecimal::add)
+                .setScale(0, RoundingMode.CEILING)
+                .longValueExact();
+        if (size > 0) {
+            JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
+                    .put("contract", contract)
+                    .put("side", side)
+                    .put("size", Math.min(size, Sizes.whole(Terms.SIZE_MAX)))
+                    .put("limit", Objects.requireNonNullElse(limit, anyPrice))
+                    .put("timeInForce", "ioc")
+                    .put("reduceOnly", true)
+                    .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
+            String path =
+                    trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
+            follow(api, api.call("POST", path, order), OrderCommands::isFinal);
+        }
     }
-    return position.path("byVenue").valueStream().map(JsonNode::decimalValue).filter(part -> part.signum() != 0).toList();
-}
+
+    /** What is held on each venue that has any. */
+    private List<BigDecimal> parts(ApiClient api) throws IOException, InterruptedException {
+        String path =
+                trader == null ? "/v1/positions?" : "/v1/admin/positions?trader=" + ApiClient.escape(trader) + "&";
+        JsonNode position =
+                api.get(path + "contract=" + ApiClient.escape(contract)).at("/positions/0");
+        if (position.has("carried")) {
+            throw new IllegalStateException(
+                    "the position is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'");
+        }
+        return position.path("byVenue")
+                .valueStream()
+                .map(JsonNode::decimalValue)
+                .filter(part -> part.signum() != 0)
+                .toList();
+    }
 }

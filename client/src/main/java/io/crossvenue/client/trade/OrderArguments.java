@@ -49,9 +49,9 @@ final class OrderArguments {
     boolean postOnly;
 
     @Option(names = "--reduce-only", description = "Only close what you hold, on the venues where you hold it.")
-boolean reduceOnly;
+    boolean reduceOnly;
 
-@Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
+    @Option(names = "--account", paramLabel = "LABEL", description = "A label that returns on every report and export.")
     @Nullable
     String account;
 
@@ -65,7 +65,8 @@ boolean reduceOnly;
                 .put("limit", limit)
                 .put("workForMs", workForMillis)
                 .put("payForSpeed", payForSpeed)
-                .put("postOnly", postOnly).put("reduceOnly", reduceOnly)
+                .put("postOnly", postOnly)
+                .put("reduceOnly", reduceOnly)
                 .put("account", account);
         if (!venues.isEmpty()) {
             List<String> names = venues.stream()

@@ -156,7 +156,8 @@ final class DeskFork {
                 row.pick(Limits::positionContracts),
                 row.pick(Limits::messagesPerSec),
                 row.pick(Limits::children),
-                row.pick(Limits::enterWithinMillis), row.pick(Limits::deskPositionContracts));
+                row.pick(Limits::enterWithinMillis),
+                row.pick(Limits::deskPositionContracts));
     }
 
     /** The cluster's file is older than anything that an operator did, and so is a repair from earlier on the lost branch. */

@@ -21,7 +21,8 @@ public record Limits(
         long positionContracts,
         int messagesPerSec,
         int children,
-        int enterWithinMillis, long deskPositionContracts) {
+        int enterWithinMillis,
+        long deskPositionContracts) {
     public static final Limits UNSET = new Limits(0, 0, 0, 0, 0, 0);
     public static final Limits DEFAULT = new Limits(0, 0, 0, 0, 2_000, 0);
 
@@ -45,7 +46,8 @@ public record Limits(
                 orderContracts >= 0
                         && orderValueMicros >= 0
                         && distance >= 0
-                        && positionContracts >= 0 && deskPositionContracts >= 0
+                        && positionContracts >= 0
+                        && deskPositionContracts >= 0
                         && messagesPerSec >= 0
                         && enterWithinMillis >= 0,
                 "a limit must not be negative");
@@ -64,11 +66,11 @@ public record Limits(
     }
 
     /** {@link #deskPositionContracts} as a size. */
-public long deskPosition() {
-return Sizes.ofAny(deskPositionContracts);
-}
+    public long deskPosition() {
+        return Sizes.ofAny(deskPositionContracts);
+    }
 
-public int childrenCap() {
+    public int childrenCap() {
         return children == 0 ? CHILDREN_MAX : children;
     }
 
@@ -83,6 +85,7 @@ public int childrenCap() {
                 positionContracts != 0 ? positionContracts : desk.positionContracts,
                 messagesPerSec != 0 ? messagesPerSec : desk.messagesPerSec,
                 children != 0 ? children : desk.children,
-                enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis, deskPositionContracts != 0 ? deskPositionContracts : desk.deskPositionContracts);
+                enterWithinMillis != 0 ? enterWithinMillis : desk.enterWithinMillis,
+                deskPositionContracts != 0 ? deskPositionContracts : desk.deskPositionContracts);
     }
 }

@@ -39,7 +39,7 @@ public final class Gateway {
     private static final double MESSAGES_PER_CHILD = 1.5;
 
     private final Time time;
-private final VenueFunds funds;
+    private final VenueFunds funds;
     private final Listener listener;
     private final int shards;
     private final StatusPoller poller;
@@ -112,7 +112,7 @@ private final VenueFunds funds;
         this.venue = venue;
         this.shards = shards;
         this.time = time;
-funds = new VenueFunds(time, text -> listener.alert(terms().name(), text));
+        funds = new VenueFunds(time, text -> listener.alert(terms().name(), text));
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener, this::queriesBackedUp);
         timing = poller.timing;
@@ -144,10 +144,10 @@ funds = new VenueFunds(time, text -> listener.alert(terms().name(), text));
     }
 
     public VenueFunds funds() {
-return funds;
-}
+        return funds;
+    }
 
-public VenueAlarms alarms() {
+    public VenueAlarms alarms() {
         return poller.health.alarms;
     }
 

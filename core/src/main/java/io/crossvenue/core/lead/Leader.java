@@ -231,7 +231,8 @@ public final class Leader {
             TakingPlan plan = routing.survey.plan(key.trader(), key.contract(), terms);
             Arrival arrival = routing.survey.arrival(plan);
             Command.Submit submit = new Command.Submit(key, terms, checked, arrival, decidedAtMicros);
-proposals.propose(by.isEmpty() || by.equals(key.trader()) ? submit : new PositionCommand.CloseFor(submit, by));
+            proposals.propose(
+                    by.isEmpty() || by.equals(key.trader()) ? submit : new PositionCommand.CloseFor(submit, by));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
             routing.arrive(number, plan);
             decisions.made(number);
@@ -408,7 +409,7 @@ proposals.propose(by.isEmpty() || by.equals(key.trader()) ? submit : new Positio
             restingOrders.follow(order);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
-ahead().orders().closing(order.key()).forEach(other -> decisions.attend(other.number()));
+            ahead().orders().closing(order.key()).forEach(other -> decisions.attend(other.number()));
             decisions.attend(order.number());
         }
 

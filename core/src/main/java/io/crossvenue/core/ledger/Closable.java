@@ -1,61 +1,72 @@
 package io.crossvenue.core.ledger;
 
-import java.util.HashMap;
-import java.util.Map;
-import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.position.TraderPosition;
+import java.util.HashMap;
+import java.util.Map;
+
 /** What a reduce-only order may still send to each venue: its trader's position there, less what the trader's children may yet close. */
 public final class Closable {
-private Closable() {}
+    private Closable() {}
 
-/**
- * For the venues that the terms allow. A size is negative where the children may already close too much.
- * Every unsettled child on this side counts, whatever
- * its order, since any of them may fill first.
- *
- * @param except the number of an order whose children are left out, or 0
- */
-public static Map<String, Long> byVenue(Ledger ledger, String trader, String contract, Terms terms, long except) {
-    Side side = terms.yesSide();
-    Map<String, Long> left = new HashMap<>();
-    TraderPosition position = ledger.positions().of(trader, contract);
-    // Carried size may be on any venue, where it would cancel what seems to be held there.
-    long carried = Math.max(0, side.cost(position.carried()));
-    position.parts().forEach(part -> left.put(part.venue(), -side.cost(part.cost().size()) - carried));
-    for (Order order : ledger.orders().indexesOf(trader).openIn(contract)) {
-        if (order.terms().yesSide() == side && order.number() != except) {
-            order.unsettledChildren().forEach(child -> left.merge(child.venue(), child.itemised() - child.reserved(), Long::sum));
+    /**
+     * For the venues that the terms allow. A size is negative where the children may already close too much.
+     * Every unsettled child on this side counts, whatever
+     * its order, since any of them may fill first.
+     *
+     * @param except the number of an order whose children are left out, or 0
+     */
+    public static Map<String, Long> byVenue(Ledger ledger, String trader, String contract, Terms terms, long except) {
+        Side side = terms.yesSide();
+        Map<String, Long> left = new HashMap<>();
+        TraderPosition position = ledger.positions().of(trader, contract);
+        // Carried size may be on any venue, where it would cancel what seems to be held there.
+        long carried = Math.max(0, side.cost(position.carried()));
+        position.parts()
+                .forEach(part -> left.put(part.venue(), -side.cost(part.cost().size()) - carried));
+        for (Order order : ledger.orders().indexesOf(trader).openIn(contract)) {
+            if (order.terms().yesSide() == side && order.number() != except) {
+                order.unsettledChildren()
+                        .forEach(child -> left.merge(child.venue(), child.itemised() - child.reserved(), Long::sum));
+            }
         }
+        left.keySet().removeIf(venue -> !terms.options().allows(venue));
+        return left;
     }
-    left.keySet().removeIf(venue -> !terms.options().allows(venue));
-    return left;
-}
 
-public static long total(Ledger ledger, OrderKey key, Terms terms, long except) {
-    return byVenue(ledger, key.trader(), key.contract(), terms, except).values().stream().mapToLong(size -> Math.max(0, size)).sum();
-}
-
-/** How much of a new or amended order could trade. Throws a {@link Refusal} if none could. */
-static long require(Ledger ledger, OrderKey key, Terms terms, long amended) {
-    ledger.positions().requireComplete();
-    long size = Math.min(terms.size(), total(ledger, key, terms, amended));
-    if (size == 0) {
-        throw new Refusal(RefusalCode.NOTHING_TO_CLOSE, whyNothing(ledger.positions().of(key.trader(), key.contract()), key, terms));
+    public static long total(Ledger ledger, OrderKey key, Terms terms, long except) {
+        return byVenue(ledger, key.trader(), key.contract(), terms, except).values().stream()
+                .mapToLong(size -> Math.max(0, size))
+                .sum();
     }
-    return size;
-}
 
-private static String whyNothing(TraderPosition position, OrderKey key, Terms terms) {
-    if (position.carried() != 0) {
-        return "the position in " + key.contract() + " is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'";
-    } else if (position.parts().stream().anyMatch(part -> terms.yesSide().cost(part.cost().size()) < 0 && terms.options().allows(part.venue()))) {
-        return "open orders may already close the position in " + key.contract() + "; cancel them first";
+    /** How much of a new or amended order could trade. Throws a {@link Refusal} if none could. */
+    static long require(Ledger ledger, OrderKey key, Terms terms, long amended) {
+        ledger.positions().requireComplete();
+        long size = Math.min(terms.size(), total(ledger, key, terms, amended));
+        if (size == 0) {
+            throw new Refusal(
+                    RefusalCode.NOTHING_TO_CLOSE,
+                    whyNothing(ledger.positions().of(key.trader(), key.contract()), key, terms));
+        }
+        return size;
     }
-    return key.trader() + " is not " + (terms.yesSide() == Side.SELL ? "long" : "short") + " of " + key.contract() + " on any venue that the order may use";
-}
+
+    private static String whyNothing(TraderPosition position, OrderKey key, Terms terms) {
+        if (position.carried() != 0) {
+            return "the position in " + key.contract()
+                    + " is from before the upgrade, and has no venue until an operator gives it one with 'admin adjust --carried'";
+        } else if (position.parts().stream()
+                .anyMatch(part -> terms.yesSide().cost(part.cost().size()) < 0
+                        && terms.options().allows(part.venue()))) {
+            return "open orders may already close the position in " + key.contract() + "; cancel them first";
+        }
+        return key.trader() + " is not " + (terms.yesSide() == Side.SELL ? "long" : "short") + " of " + key.contract()
+                + " on any venue that the order may use";
+    }
 }

@@ -420,7 +420,7 @@ public final class Ledger {
     }
 
     /** The operator is empty unless one closes for the trader. */
-boolean submit(Command.Submit submit, String operator, long atMicros) {
+    boolean submit(Command.Submit submit, String operator, long atMicros) {
         OrderKey key = submit.key();
         Terms terms = submit.terms();
         if (orders.byKey(key) != null) {
@@ -455,7 +455,8 @@ boolean submit(Command.Submit submit, String operator, long atMicros) {
                 Status.WORKING,
                 List.of(),
                 List.of(),
-                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()), operator.isEmpty() ? List.of() : List.of(new Note(atMicros, operator, "entered for the trader")),
+                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()),
+                operator.isEmpty() ? List.of() : List.of(new Note(atMicros, operator, "entered for the trader")),
                 atMicros,
                 atMicros,
                 version + 1,

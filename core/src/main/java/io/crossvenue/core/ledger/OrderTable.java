@@ -57,7 +57,7 @@ public final class OrderTable {
     private final SortedSet<Long> paused = new TreeSet<>();
 
     private int open;
-private int closing;
+    private int closing;
     private long openBytes;
 
     OrderTable(Collection<Order> orders) {
@@ -86,7 +86,7 @@ private int closing;
         other.byTrader.forEach((trader, orders) -> byTrader.put(trader, traders.get(orders.trader)));
         finished = new EndedOrders(other.finished);
         open = other.open;
-closing = other.closing;
+        closing = other.closing;
         paused.addAll(other.paused);
         openBytes = other.openBytes;
     }
@@ -189,11 +189,15 @@ closing = other.closing;
     }
 
     /** The trader's open reduce-only orders in the contract. It costs nothing while the shard has none. */
-public List<Order> closing(OrderKey key) {
-return closing == 0 ? List.of() : indexesOf(key.trader()).openIn(key.contract()).stream().filter(order -> order.terms().options().reduceOnly()).toList();
-}
+    public List<Order> closing(OrderKey key) {
+        return closing == 0
+                ? List.of()
+                : indexesOf(key.trader()).openIn(key.contract()).stream()
+                        .filter(order -> order.terms().options().reduceOnly())
+                        .toList();
+    }
 
-public int openCount() {
+    public int openCount() {
         return open;
     }
 
@@ -327,9 +331,9 @@ public int openCount() {
         openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
                 - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
         if (order.terms().options().reduceOnly()) {
-closing += (order.isFinal() ? 0 : 1) - (wasOpen ? 1 : 0);
-}
-theirs.put(old, order);
+            closing += (order.isFinal() ? 0 : 1) - (wasOpen ? 1 : 0);
+        }
+        theirs.put(old, order);
         return old;
     }
 }

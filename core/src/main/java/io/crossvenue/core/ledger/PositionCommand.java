@@ -50,12 +50,12 @@ public sealed interface PositionCommand extends Command {
         }
     }
 
-/** An operator's reduce-only order in a trader's name. */
-record CloseFor(Submit submit, String operator) implements PositionCommand {
-@Override
-public boolean applyTo(Ledger ledger, long atMicros) {
-Refusal.require(submit.terms().options().reduceOnly(), "an order for another trader must be reduceOnly");
-return ledger.submit(submit, operator, atMicros);
-}
-}
+    /** An operator's reduce-only order in a trader's name. */
+    record CloseFor(Submit submit, String operator) implements PositionCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            Refusal.require(submit.terms().options().reduceOnly(), "an order for another trader must be reduceOnly");
+            return ledger.submit(submit, operator, atMicros);
+        }
+    }
 }

@@ -1,7 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.position.DeskHolding;
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
@@ -22,7 +20,9 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.position.DeskHolding;
 import io.crossvenue.core.position.TraderPosition;
+import org.jspecify.annotations.Nullable;
 
 /** The checks that every replica makes on a new order, an amendment and an intent. Each throws a {@link Refusal}. */
 public final class RiskCheck {
@@ -45,11 +45,11 @@ public final class RiskCheck {
 
     /** {@code replaced} is the number of the order being amended, or 0. */
     public static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced) {
-order(ledger, key, terms, stored, replaced, false);
-}
+        order(ledger, key, terms, stored, replaced, false);
+    }
 
-/** An operator's close for a trader passes that trader's kill switch. */
-static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced, boolean byOperator) {
+    /** An operator's close for a trader passes that trader's kill switch. */
+    static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long replaced, boolean byOperator) {
         Desk desk = ledger.desk();
         if (desk.contract(key.contract()) == null) {
             throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, desk.whyNoContract(key.contract()));
@@ -65,8 +65,8 @@ static void order(Ledger ledger, OrderKey key, Terms terms, Holding stored, long
         }
         Limits limits = desk.limitsOf(key.trader());
         boolean closes = terms.options().reduceOnly();
-long size = closes ? Closable.require(ledger, key, terms, replaced) : terms.size();
-if (limits.orderSize() != 0 && size > limits.orderSize()) {
+        long size = closes ? Closable.require(ledger, key, terms, replaced) : terms.size();
+        if (limits.orderSize() != 0 && size > limits.orderSize()) {
             throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + Sizes.text(limits.orderSize()));
         }
         int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
@@ -78,9 +78,9 @@ if (limits.orderSize() != 0 && size > limits.orderSize()) {
                             + Dollars.moneyText(limits.orderValueMicros()));
         }
         if (limits.position() != 0 || limits.deskPosition() != 0) {
-positions(ledger, key, terms, size, stored, ledger.orders().byNumber(replaced));
-}
-}
+            positions(ledger, key, terms, size, stored, ledger.orders().byNumber(replaced));
+        }
+    }
 
     /** Whether an amendment to these terms is checked like a new order. Only taking less of the same is sure to be safe. */
     public static boolean mayAddRisk(Order order, Terms wanted) {
@@ -105,8 +105,13 @@ positions(ledger, key, terms, size, stored, ledger.orders().byNumber(replaced));
         Refusal.require((intent.lastEntryMicros() != 0) == (venue.finality() == Finality.DEADLINE), "wrong finality");
         OrderOptions options = order.terms().options();
         Refusal.require(options.allows(name), "the trader has not chosen the venue");
-        Refusal.require(!options.reduceOnly() || intent.size() <= Closable.byVenue(ledger, order.key().trader(), contract.name(), order.terms(), 0).getOrDefault(name, 0L), "the child could close more than is held there");
-Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
+        Refusal.require(
+                !options.reduceOnly()
+                        || intent.size()
+                                <= Closable.byVenue(ledger, order.key().trader(), contract.name(), order.terms(), 0)
+                                        .getOrDefault(name, 0L),
+                "the child could close more than is held there");
+        Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
         Refusal.require(
                 keepsLimit(
                         ledger.desk(),
@@ -137,32 +142,47 @@ Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cann
     }
 
     /** Open orders count whole, unknown children included. A close passes a limit whose position it only brings nearer to 0. */
-private static void positions(Ledger ledger, OrderKey key, Terms terms, long size, Holding stored, @Nullable Order amended) {
-Limits limits = ledger.desk().limitsOf(key.trader());
-Side side = terms.yesSide();
-boolean closes = terms.options().reduceOnly();
-// Busted size is never routed again.
-long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4) ? amended.filled() - amended.netFilled() : 0;
-long added = amended == null || closes ? size - TraderPosition.unfilled(amended) : size - busted - Exposure.most(amended, side, stored.throughVersion());
-TraderPosition own = ledger.positions().of(key.trader(), key.contract());
-if (limits.position() != 0 && !(closes && side.cost(own.size()) + size <= 0)) {
-long reach = ledger.positions().complete() ? side.cost(own.size()) + own.open(side) : reachByArchive(ledger, key, side, stored);
-requireWithin(RefusalCode.POSITION_LIMIT, "position in ", key, reach + added, limits.position());
-}
-if (limits.deskPosition() != 0) {
-ledger.positions().requireComplete();
-DeskHolding all = ledger.positions().in(key.contract());
-if (!(closes && side.cost(all.size()) + size <= 0)) {
-requireWithin(RefusalCode.DESK_POSITION_LIMIT, "the desk's position in ", key, side.cost(all.size()) + all.open(side) + added, limits.deskPosition());
-}
-}
-}
+    private static void positions(
+            Ledger ledger, OrderKey key, Terms terms, long size, Holding stored, @Nullable Order amended) {
+        Limits limits = ledger.desk().limitsOf(key.trader());
+        Side side = terms.yesSide();
+        boolean closes = terms.options().reduceOnly();
+        // Busted size is never routed again.
+        long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
+                ? amended.filled() - amended.netFilled()
+                : 0;
+        long added = amended == null || closes
+                ? size - TraderPosition.unfilled(amended)
+                : size - busted - Exposure.most(amended, side, stored.throughVersion());
+        TraderPosition own = ledger.positions().of(key.trader(), key.contract());
+        if (limits.position() != 0 && !(closes && side.cost(own.size()) + size <= 0)) {
+            long reach = ledger.positions().complete()
+                    ? side.cost(own.size()) + own.open(side)
+                    : reachByArchive(ledger, key, side, stored);
+            requireWithin(RefusalCode.POSITION_LIMIT, "position in ", key, reach + added, limits.position());
+        }
+        if (limits.deskPosition() != 0) {
+            ledger.positions().requireComplete();
+            DeskHolding all = ledger.positions().in(key.contract());
+            if (!(closes && side.cost(all.size()) + size <= 0)) {
+                requireWithin(
+                        RefusalCode.DESK_POSITION_LIMIT,
+                        "the desk's position in ",
+                        key,
+                        side.cost(all.size()) + all.open(side) + added,
+                        limits.deskPosition());
+            }
+        }
+    }
 
-private static void requireWithin(RefusalCode code, String whose, OrderKey key, long reach, long limit) {
-if (reach > limit) {
-throw new Refusal(code, whose + key.contract() + " could reach " + Sizes.text(reach) + ", over the limit of " + Sizes.text(limit));
-}
-}
+    private static void requireWithin(RefusalCode code, String whose, OrderKey key, long reach, long limit) {
+        if (reach > limit) {
+            throw new Refusal(
+                    code,
+                    whose + key.contract() + " could reach " + Sizes.text(reach) + ", over the limit of "
+                            + Sizes.text(limit));
+        }
+    }
 
     /** The trader's position in this direction were every open order on that side to fill, for a ledger whose own positions are incomplete. */
     static long reachByArchive(Ledger ledger, OrderKey key, Side side, Holding stored) {

@@ -1,7 +1,5 @@
 package io.crossvenue.core.ledger;
 
-import java.util.Set;
-import java.util.TreeSet;
 import io.crossvenue.core.format.OrderFormat;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Order;
@@ -10,6 +8,8 @@ import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,9 +43,9 @@ public final class TraderOrders {
     private @Nullable Exposures exposures;
 
     /** The numbers of the open orders. Null until a reduce-only order first needs them. */
-private @Nullable Map<String, Set<Long>> openByContract;
+    private @Nullable Map<String, Set<Long>> openByContract;
 
-TraderOrders(OrderTable table, int trader) {
+    TraderOrders(OrderTable table, int trader) {
         this.trader = trader;
         this.table = table;
         byNumber = new SortedLongs();
@@ -76,25 +76,27 @@ TraderOrders(OrderTable table, int trader) {
     }
 
     /** Oldest first. */
-public List<Order> openIn(String contract) {
-if (openByContract == null) {
-Map<String, Set<Long>> built = new HashMap<>();
-below(Long.MAX_VALUE, true).forEach(order -> indexOpen(built, order));
-openByContract = built;
-}
-return openByContract.getOrDefault(contract, Set.of()).stream().map(table::get).toList();
-}
+    public List<Order> openIn(String contract) {
+        if (openByContract == null) {
+            Map<String, Set<Long>> built = new HashMap<>();
+            below(Long.MAX_VALUE, true).forEach(order -> indexOpen(built, order));
+            openByContract = built;
+        }
+        return openByContract.getOrDefault(contract, Set.of()).stream()
+                .map(table::get)
+                .toList();
+    }
 
-private static void indexOpen(Map<String, Set<Long>> index, Order order) {
-Set<Long> numbers = index.computeIfAbsent(order.key().contract(), contract -> new TreeSet<>());
-if (!order.isFinal()) {
-numbers.add(order.number());
-} else if (numbers.remove(order.number()) && numbers.isEmpty()) {
-index.remove(order.key().contract());
-}
-}
+    private static void indexOpen(Map<String, Set<Long>> index, Order order) {
+        Set<Long> numbers = index.computeIfAbsent(order.key().contract(), contract -> new TreeSet<>());
+        if (!order.isFinal()) {
+            numbers.add(order.number());
+        } else if (numbers.remove(order.number()) && numbers.isEmpty()) {
+            index.remove(order.key().contract());
+        }
+    }
 
-/** Oldest first. */
+    /** Oldest first. */
     Stream<Order> all() {
         return table.walk(0, from -> byNumber.keyAbove(from, state -> true));
     }
@@ -137,9 +139,9 @@ index.remove(order.key().contract());
             byNumber.put(number, order.isFinal() ? FINISHED : OPEN);
         }
         if (openByContract != null && (old == null || old.isFinal()) != order.isFinal()) {
-indexOpen(openByContract, order);
-}
-if (old == null) {
+            indexOpen(openByContract, order);
+        }
+        if (old == null) {
             byKey.add(KeyHashes.of(order.key()), number);
         }
         if (!order.amendments().isEmpty()) {

@@ -15,8 +15,8 @@ public enum Hold {
     BELOW_MIN_SIZE,
     /** No price on a venue's ticks is both within its limit and short of the other side. */
     NO_PRICE,
-/** The desk's cash cannot pay for it on any of its venues. */
-NO_FUNDS,
+    /** The desk's cash cannot pay for it on any of its venues. */
+    NO_FUNDS,
     /** Its venues have been logging on, or out of messages, for seconds. */
     VENUES_BUSY,
     /** It takes no more children until an operator resumes it or its trader amends it. */

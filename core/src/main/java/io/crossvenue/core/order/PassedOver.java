@@ -34,10 +34,10 @@ public record PassedOver(
         SWITCHED_OFF,
         HALTED,
         NO_CONTACT,
-/** The desk's cash there cannot pay for it. */
-NO_FUNDS,
-/** A reduce-only order has no more to close there. */
-NOT_HELD,
+        /** The desk's cash there cannot pay for it. */
+        NO_FUNDS,
+        /** A reduce-only order has no more to close there. */
+        NOT_HELD,
         /** The desk's own resting orders are in front, and the gain was too small to make them step aside. */
         OWN_ORDER_AHEAD,
         /** Other orders' children were already aimed at it. */
@@ -67,7 +67,7 @@ NOT_HELD,
                 case SWITCHED_OFF, NO_CONTACT -> Stop.VENUE_UNAVAILABLE;
                 case TERMS -> Stop.LISTING_TERMS;
                 case NO_FUNDS -> Stop.NO_FUNDS;
-case POST_ONLY, NOT_HELD, CLAIMED, TOO_SLOW, VENUE_BUSY, STEPPING_ASIDE, IN_DOUBT -> Stop.NO_LIQUIDITY;
+                case POST_ONLY, NOT_HELD, CLAIMED, TOO_SLOW, VENUE_BUSY, STEPPING_ASIDE, IN_DOUBT -> Stop.NO_LIQUIDITY;
             };
         }
     }

@@ -35,10 +35,10 @@ public enum Stop {
     /** An immediate order found size within its limit that a fee, a tick or a least size rules out. */
     LISTING_TERMS(Status.CANCELLED),
     /** An immediate order found size within its limit on a venue where the desk's cash cannot pay for it. */
-NO_FUNDS(Status.CANCELLED),
-/** A reduce-only order has closed all that it can. */
-NOTHING_TO_CLOSE(Status.CANCELLED),
-/** The lease that it was sent under has lapsed. */
+    NO_FUNDS(Status.CANCELLED),
+    /** A reduce-only order has closed all that it can. */
+    NOTHING_TO_CLOSE(Status.CANCELLED),
+    /** The lease that it was sent under has lapsed. */
     LEASE(Status.CANCELLED);
 
     private final Status unlessFilled;

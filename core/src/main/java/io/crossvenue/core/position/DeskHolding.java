@@ -1,8 +1,8 @@
 package io.crossvenue.core.position;
 
-import java.util.Arrays;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Side;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,14 +20,19 @@ public record DeskHolding(long size, long openBuy, long openSell, List<String> t
     }
 
     DeskHolding after(String trader, TraderPosition was, TraderPosition now, List<String> venues) {
-long[] sizes = Arrays.copyOf(byVenue, venues.size());
-was.parts().forEach(part -> sizes[venues.indexOf(part.venue())] -= part.cost().size());
-now.parts().forEach(part -> sizes[venues.indexOf(part.venue())] += part.cost().size());
+        long[] sizes = Arrays.copyOf(byVenue, venues.size());
+        was.parts()
+                .forEach(part ->
+                        sizes[venues.indexOf(part.venue())] -= part.cost().size());
+        now.parts()
+                .forEach(part ->
+                        sizes[venues.indexOf(part.venue())] += part.cost().size());
         return new DeskHolding(
                 size + now.size() - was.size(),
                 openBuy + now.openBuy() - was.openBuy(),
                 openSell + now.openSell() - was.openSell(),
-                now.hasTraded() && !was.hasTraded() ? GrowingList.plus(traders, trader) : traders, sizes);
+                now.hasTraded() && !was.hasTraded() ? GrowingList.plus(traders, trader) : traders,
+                sizes);
     }
 
     DeskHolding onlyOpenOrders() {

@@ -57,12 +57,12 @@ final class PositionTable {
     }
 
     long onVenue(String contract, String venue) {
-long[] sizes = in(contract).byVenue();
-int place = venues.indexOf(venue);
-return place >= 0 && place < sizes.length ? sizes[place] : 0;
-}
+        long[] sizes = in(contract).byVenue();
+        int place = venues.indexOf(venue);
+        return place >= 0 && place < sizes.length ? sizes[place] : 0;
+    }
 
-List<String> contracts() {
+    List<String> contracts() {
         return new ArrayList<>(contracts.keySet());
     }
 

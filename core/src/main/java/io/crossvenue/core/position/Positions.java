@@ -56,11 +56,11 @@ public final class Positions {
     }
 
     /** The whole desk's position, which is all that the venue sees. */
-public long onVenue(String contract, String venue) {
-return table.onVenue(contract, venue);
-}
+    public long onVenue(String contract, String venue) {
+        return table.onVenue(contract, venue);
+    }
 
-/** Those in which anyone has a position. */
+    /** Those in which anyone has a position. */
     public List<String> contracts() {
         return table.contracts();
     }

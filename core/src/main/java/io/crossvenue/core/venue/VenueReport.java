@@ -34,8 +34,8 @@ public sealed interface VenueReport {
         /** The reason of a child that was cancelled because the desk asked. */
         public static final String REQUESTED = "requested";
 
-/** The reason of a child that was rejected because the account's cash cannot cover it. */
-public static final String NO_FUNDS = "no-funds";
+        /** The reason of a child that was rejected because the account's cash cannot cover it. */
+        public static final String NO_FUNDS = "no-funds";
 
         /**
          * The reason of a resting child that was cancelled, if its venue does not say who did it. Unless the router asked,

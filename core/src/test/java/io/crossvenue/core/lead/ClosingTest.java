@@ -1,127 +1,154 @@
 package io.crossvenue.core.lead;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.crossvenue.core.desk.Adjustment;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.desk.Finality;
-import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
-import java.util.List;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.crossvenue.core.order.Side;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import org.junit.jupiter.api.Test;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 class ClosingTest {
-private final TestShard shard = new TestShard(Finality.ORDERED);
+    private final TestShard shard = new TestShard(Finality.ORDERED);
 
-@Test
-void aCloseGoesOnlyWhereThePositionIsHeldAndCancelsTheRest() {
-    hold("first", "A", 60);
-    shard.a.shows(true, 4_000, 500);
-    shard.b.shows(true, 4_500, 500);
+    @Test
+    void aCloseGoesOnlyWhereThePositionIsHeldAndCancelsTheRest() {
+        hold("first", "A", 60);
+        shard.a.shows(true, 4_000, 500);
+        shard.b.shows(true, 4_500, 500);
 
-    long order = shard.submit(sell(100, 3_000, TimeInForce.IOC, true));
-    assertThat(shard.order(order).children()).extracting(Child::venue, child -> child.intent().size()).containsExactly(org.assertj.core.groups.Tuple.tuple("A", 60_00L));
-    shard.a.reports(ChildState.FILLED, 60, new Execution("e1", 4_000, 60_00, 0));
+        long order = shard.submit(sell(100, 3_000, TimeInForce.IOC, true));
+        assertThat(shard.order(order).children())
+                .extracting(Child::venue, child -> child.intent().size())
+                .containsExactly(org.assertj.core.groups.Tuple.tuple("A", 60_00L));
+        shard.a.reports(ChildState.FILLED, 60, new Execution("e1", 4_000, 60_00, 0));
 
-    assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
-    assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
-    assertThat(shard.ledger.positions().of("T", "C").size()).isZero();
-    assertThatThrownBy(() -> shard.submit(sell(1, 3_000, TimeInForce.IOC, true))).hasMessageContaining("T is not long of C");
-}
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
+        assertThat(shard.ledger.positions().of("T", "C").size()).isZero();
+        assertThatThrownBy(() -> shard.submit(sell(1, 3_000, TimeInForce.IOC, true)))
+                .hasMessageContaining("T is not long of C");
+    }
 
-@ParameterizedTest
-@ValueSource(booleans = {false, true})
-void anUnansweredChildKeepsItsShareOfThePositionThroughAFailover(boolean firstCloses) {
-    hold("first", "A", 60);
-    shard.a.shows(true, 4_000, 500);
-    shard.submit(sell(40, 3_000, TimeInForce.IOC, firstCloses));
-    shard.newLeader();
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void anUnansweredChildKeepsItsShareOfThePositionThroughAFailover(boolean firstCloses) {
+        hold("first", "A", 60);
+        shard.a.shows(true, 4_000, 500);
+        shard.submit(sell(40, 3_000, TimeInForce.IOC, firstCloses));
+        shard.newLeader();
 
-    long second = shard.submit(sell(60, 3_000, TimeInForce.IOC, true));
+        long second = shard.submit(sell(60, 3_000, TimeInForce.IOC, true));
 
-    Intent sent = shard.order(second).children().get(0).intent();
-    assertThat(sent.size()).isEqualTo(20_00);
-    assertThatThrownBy(() -> shard.leader.propose(new Command.Route(second, sent))).hasMessageContaining("close more than is held");
-    assertThatThrownBy(() -> shard.submit(sell(1, 3_000, TimeInForce.IOC, true))).hasMessageContaining("open orders may already close");
-}
+        Intent sent = shard.order(second).children().get(0).intent();
+        assertThat(sent.size()).isEqualTo(20_00);
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(second, sent)))
+                .hasMessageContaining("close more than is held");
+        assertThatThrownBy(() -> shard.submit(sell(1, 3_000, TimeInForce.IOC, true)))
+                .hasMessageContaining("open orders may already close");
+    }
 
-@Test
-void aRestingCloseShrinksWithThePosition() {
-    hold("first", "A", 60);
-    hold("second", "B", 30);
-    long order = shard.submit(sell(100, 7_000, TimeInForce.GTC, true));
-    shard.a.reports(ChildState.WORKING, 0);
+    @Test
+    void aRestingCloseShrinksWithThePosition() {
+        hold("first", "A", 60);
+        hold("second", "B", 30);
+        long order = shard.submit(sell(100, 7_000, TimeInForce.GTC, true));
+        shard.a.reports(ChildState.WORKING, 0);
 
-    hold("third", "A", -50);
-    shard.waitMillis(1);
-    assertThat(shard.a.cancels).hasSize(1);
-    shard.a.reports(ChildState.CANCELLED, 0);
-    shard.waitMillis(300);
+        hold("third", "A", -50);
+        shard.waitMillis(1);
+        assertThat(shard.a.cancels).hasSize(1);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(300);
 
-    assertThat(shard.order(order).unsettledChildren()).extracting(child -> child.intent().size()).containsExactly(30_00L, 10_00L);
-}
+        assertThat(shard.order(order).unsettledChildren())
+                .extracting(child -> child.intent().size())
+                .containsExactly(30_00L, 10_00L);
+    }
 
-@Test
-void aClosePassesTheLimitsThatItCanOnlyImprove() {
-    hold("first", "A", 2_000);
-    shard.change(new DeskChange.SetLimits("", new Limits(0, 1_000_000, 0, 10, 0, 0)));
+    @Test
+    void aClosePassesTheLimitsThatItCanOnlyImprove() {
+        hold("first", "A", 2_000);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 1_000_000, 0, 10, 0, 0)));
 
-    assertThat(shard.order(shard.submit(sell(9_000, 100, TimeInForce.GTC, true))).reserved()).isEqualTo(2_000_00);
-}
+        assertThat(shard.order(shard.submit(sell(9_000, 100, TimeInForce.GTC, true)))
+                        .reserved())
+                .isEqualTo(2_000_00);
+    }
 
-@Test
-void closingOneSideOfAHedgeCountsTowardsThePositionLimit() {
-    hold("first", "A", 100);
-    hold("second", "B", -100);
-    shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 10, 0, 0)));
+    @Test
+    void closingOneSideOfAHedgeCountsTowardsThePositionLimit() {
+        hold("first", "A", 100);
+        hold("second", "B", -100);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 10, 0, 0)));
 
-    assertThatThrownBy(() -> shard.submit(sell(500, 100, TimeInForce.IOC, true))).hasMessageContaining("could reach 100");
-}
+        assertThatThrownBy(() -> shard.submit(sell(500, 100, TimeInForce.IOC, true)))
+                .hasMessageContaining("could reach 100");
+    }
 
-@Test
-void onlyAnOperatorsCloseGetsPastATradersKillSwitch() {
-    hold("first", "A", 60);
-    shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
-    OrderKey key = new OrderKey("T", "C", "for");
+    @Test
+    void onlyAnOperatorsCloseGetsPastATradersKillSwitch() {
+        hold("first", "A", 60);
+        shard.change(new DeskChange.SetKill(new Kill(Kill.Scope.TRADER, "T"), true));
+        OrderKey key = new OrderKey("T", "C", "for");
 
-    assertThatThrownBy(() -> shard.submit(sell(60, 7_000, TimeInForce.GTC, true))).hasMessageContaining("kill switch");
-    assertThatThrownBy(() -> shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, false), TestShard.NEW, 0, "ops")).hasMessageContaining("must be reduceOnly");
-    shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, true), TestShard.NEW, 0, "ops");
-    shard.waitMillis(50);
+        assertThatThrownBy(() -> shard.submit(sell(60, 7_000, TimeInForce.GTC, true)))
+                .hasMessageContaining("kill switch");
+        assertThatThrownBy(() ->
+                        shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, false), TestShard.NEW, 0, "ops"))
+                .hasMessageContaining("must be reduceOnly");
+        shard.leader.submit(key, sell(60, 7_000, TimeInForce.GTC, true), TestShard.NEW, 0, "ops");
+        shard.waitMillis(50);
 
-    assertThat(shard.a.child().sizeHundredths()).isEqualTo(60_00);
-    assertThat(shard.a.cancels).isEmpty();
-}
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(60_00);
+        assertThat(shard.a.cancels).isEmpty();
+    }
 
-@Test
-void theDesksLimitCountsEveryTradersPositionAndOpenOrders() {
-    hold("first", "A", 60);
-    shard.leader.submit(new OrderKey("U", "C", "theirs"), new Terms(Side.BUY, Outcome.YES, 50_00, 1_000, TimeInForce.GTC, 0), TestShard.NEW);
-    shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 0, 209)));
+    @Test
+    void theDesksLimitCountsEveryTradersPositionAndOpenOrders() {
+        hold("first", "A", 60);
+        shard.leader.submit(
+                new OrderKey("U", "C", "theirs"),
+                new Terms(Side.BUY, Outcome.YES, 50_00, 1_000, TimeInForce.GTC, 0),
+                TestShard.NEW);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 0, 209)));
 
-    assertThatThrownBy(() -> shard.buy(TimeInForce.GTC)).hasMessageContaining("the desk's position in C could reach 210");
-}
+        assertThatThrownBy(() -> shard.buy(TimeInForce.GTC))
+                .hasMessageContaining("the desk's position in C could reach 210");
+    }
 
-private void hold(String id, String venue, long contracts) {
-    shard.change(new DeskChange.Adjust(List.of(new Adjustment(id, "T", "C", venue, Sizes.of(contracts), 5_000, 0, "", "ops", 0))));
-}
+    private void hold(String id, String venue, long contracts) {
+        shard.change(new DeskChange.Adjust(
+                List.of(new Adjustment(id, "T", "C", venue, Sizes.of(contracts), 5_000, 0, "", "ops", 0))));
+    }
 
-private static Terms sell(long contracts, int limit, TimeInForce timeInForce, boolean closes) {
-    return new Terms(Side.SELL, Outcome.YES, Sizes.of(contracts), limit, timeInForce, 0, OrderOptions.NONE.withReduceOnly(closes));
-}
+    private static Terms sell(long contracts, int limit, TimeInForce timeInForce, boolean closes) {
+        return new Terms(
+                Side.SELL,
+                Outcome.YES,
+                Sizes.of(contracts),
+                limit,
+                timeInForce,
+                0,
+                OrderOptions.NONE.withReduceOnly(closes));
+    }
 }

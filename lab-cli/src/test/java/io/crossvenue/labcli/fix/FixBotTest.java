@@ -1,6 +1,5 @@
 package io.crossvenue.labcli.fix;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,6 +11,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -94,25 +94,30 @@ class FixBotTest {
     }
 
     @Test
-void anEngineReadsItsPositionAndClosesIt() throws Exception {
-CLUSTER.call(0, "POST", "/v1/admin/adjustments", CLUSTER.info().operatorKey(), Map.of("id", "held", "trader", "T4", "contract", "C8", "venue", "alder", "size", 30, "price", "0.40"));
-CLUSTER.setBook("alder", "C8", "0.50 100", "");
-String request = "35=AN|724=0|1=T4|581=3|715=20300101" + now();
-try (QuickFixClient engine = engine(4, CLUSTER.follower(), "")) {
-engine.send(request + "|710=first");
-engine.expect("35=AO|710=first|727=1|728=0");
-engine.expect("35=AP|710=first|55=C8|704=30.00|708=-12.000000");
+    void anEngineReadsItsPositionAndClosesIt() throws Exception {
+        CLUSTER.call(
+                0,
+                "POST",
+                "/v1/admin/adjustments",
+                CLUSTER.info().operatorKey(),
+                Map.of("id", "held", "trader", "T4", "contract", "C8", "venue", "alder", "size", 30, "price", "0.40"));
+        CLUSTER.setBook("alder", "C8", "0.50 100", "");
+        String request = "35=AN|724=0|1=T4|581=3|715=20300101" + now();
+        try (QuickFixClient engine = engine(4, CLUSTER.follower(), "")) {
+            engine.send(request + "|710=first");
+            engine.expect("35=AO|710=first|727=1|728=0");
+            engine.expect("35=AP|710=first|55=C8|704=30.00|708=-12.000000");
 
-engine.send("35=D|11=close|55=C8|54=2|38=50|40=2|44=0.40|59=1|77=C" + now());
-engine.expect("11=close|150=4|14=30|77=C");
+            engine.send("35=D|11=close|55=C8|54=2|38=50|40=2|44=0.40|59=1|77=C" + now());
+            engine.expect("11=close|150=4|14=30|77=C");
 
-engine.send(request + "|710=typo|55=CO");
-engine.expect("35=AO|710=typo|729=2");
-assertThat(engine.complaints).isEmpty();
-}
-}
+            engine.send(request + "|710=typo|55=CO");
+            engine.expect("35=AO|710=typo|729=2");
+            assertThat(engine.complaints).isEmpty();
+        }
+    }
 
-/** It moves to another router when this one dies. */
+    /** It moves to another router when this one dies. */
     private static QuickFixClient engine(int trader, int router, String settings) throws Exception {
         List<ClusterInfo.Router> routers = CLUSTER.info().routers();
         return new QuickFixClient(

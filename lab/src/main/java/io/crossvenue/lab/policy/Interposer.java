@@ -99,11 +99,11 @@ class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
-public void balance(long cashMicros, long freeMicros) {
-router.balance(cashMicros, freeMicros);
-}
+    public void balance(long cashMicros, long freeMicros) {
+        router.balance(cashMicros, freeMicros);
+    }
 
-@Override
+    @Override
     public void heartbeat(long venueMicros) {
         router.heartbeat(venueMicros);
     }

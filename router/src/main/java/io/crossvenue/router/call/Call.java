@@ -131,9 +131,9 @@ public sealed interface Call {
     record ShowQuote(String trader, String contract, Terms terms) implements Call {}
 
     /** Answered with {@link Notice.BalancesAre}. */
-record ShowBalances() implements Call {}
+    record ShowBalances() implements Call {}
 
-/** Answered with {@link Notice.HealthIs}. */
+    /** Answered with {@link Notice.HealthIs}. */
     record ShowHealth() implements Call {}
 
     /** For shard 0 alone. Answered with {@link Notice.SessionWas}. */

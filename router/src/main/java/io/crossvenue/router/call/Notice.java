@@ -1,12 +1,11 @@
 package io.crossvenue.router.call;
 
-import java.util.Map;
-import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
@@ -17,6 +16,7 @@ import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
 import java.util.List;
+import java.util.Map;
 
 /** What a replica tells a front. */
 public sealed interface Notice {
@@ -93,9 +93,9 @@ public sealed interface Notice {
     record PositionsAre(long id, List<Valuation> rows, RetiredTotal retired, long version) implements Notice {}
 
     /** By venue, for those that have reported one to the shard's leader. */
-record BalancesAre(long id, Map<String, VenueFunds.Balance> balances) implements Notice {}
+    record BalancesAre(long id, Map<String, VenueFunds.Balance> balances) implements Notice {}
 
-/** A quote. */
+    /** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}
 
     /** The shard's health. */

@@ -1,8 +1,5 @@
 package io.crossvenue.router.front;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.Time;
@@ -13,6 +10,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -46,11 +44,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -340,17 +340,23 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
-return one(shardOf(key.contract()), operator, new Call.Submit(key, terms), timing);
-}
+    public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
+        return one(shardOf(key.contract()), operator, new Call.Submit(key, terms), timing);
+    }
 
-@Override
-public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
-return map(callEveryShard(new Call.ShowBalances(), Notice.BalancesAre.class), all -> all.stream().flatMap(shard -> shard.balances().entrySet().stream())
-.collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, BinaryOperator.maxBy(Comparator.comparingLong(VenueFunds.Balance::asOfMicros)))));
-}
+    @Override
+    public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
+        return map(
+                callEveryShard(new Call.ShowBalances(), Notice.BalancesAre.class),
+                all -> all.stream()
+                        .flatMap(shard -> shard.balances().entrySet().stream())
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey,
+                                Map.Entry::getValue,
+                                BinaryOperator.maxBy(Comparator.comparingLong(VenueFunds.Balance::asOfMicros)))));
+    }
 
-@Override
+    @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
         return read(
                 shardOf(contract),

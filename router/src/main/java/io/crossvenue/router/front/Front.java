@@ -1,7 +1,5 @@
 package io.crossvenue.router.front;
 
-import java.util.Map;
-import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -9,6 +7,7 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
@@ -30,6 +29,7 @@ import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -185,10 +185,10 @@ public interface Front {
     CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
 
     /** Enters an operator's reduce-only order in a trader's name. It passes that trader's kill switch. */
-CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing);
+    CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing);
 
-/** By venue: the newest balance that it has reported to any shard's leader. */
-CompletableFuture<Map<String, VenueFunds.Balance>> balances();
+    /** By venue: the newest balance that it has reported to any shard's leader. */
+    CompletableFuture<Map<String, VenueFunds.Balance>> balances();
 
     default CompletableFuture<MergedBook> book(String contract, Outcome outcome) {
         return book(contract, outcome, MergedBook.WHOLE);

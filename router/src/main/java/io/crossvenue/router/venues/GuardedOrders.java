@@ -113,11 +113,11 @@ public final class GuardedOrders implements OrderSession {
         }
 
         @Override
-public void balance(long cashMicros, long freeMicros) {
-guard.hear(() -> router.balance(cashMicros, freeMicros));
-}
+        public void balance(long cashMicros, long freeMicros) {
+            guard.hear(() -> router.balance(cashMicros, freeMicros));
+        }
 
-@Override
+        @Override
         public void heartbeat(long venueMicros) {
             guard.hear(() -> router.heartbeat(venueMicros));
         }

@@ -88,13 +88,13 @@ public final class VenueSession {
         }
 
         @Override
-public void balance(long cashMicros, long freeMicros) {
-if (live()) {
-gateway.funds().report(cashMicros, freeMicros);
-}
-}
+        public void balance(long cashMicros, long freeMicros) {
+            if (live()) {
+                gateway.funds().report(cashMicros, freeMicros);
+            }
+        }
 
-@Override
+        @Override
         public void heartbeat(long venueMicros) {
             if (live()) {
                 gateway.clock(venueMicros);

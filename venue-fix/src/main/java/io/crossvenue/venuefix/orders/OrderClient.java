@@ -132,8 +132,8 @@ public final class OrderClient {
         @Override
         public void message(FixFields message) {
             if (BalanceCodec.isBalance(message)) {
-BalanceCodec.read(message, listener);
-} else if (MassStatusCodec.isReply(message)) {
+                BalanceCodec.read(message, listener);
+            } else if (MassStatusCodec.isReply(message)) {
                 massStatus.read(message, listener::received);
             } else {
                 listener.received(ReplyReader.read(message));
@@ -166,8 +166,8 @@ BalanceCodec.read(message, listener);
 
         void received(Reply reply);
 
-/** The account's cash, and how much of it resting orders leave free. */
-default void balance(long cashMicros, long freeMicros) {}
+        /** The account's cash, and how much of it resting orders leave free. */
+        default void balance(long cashMicros, long freeMicros) {}
 
         /** All the replies that arrived together have been heard. */
         default void readEnded() {}

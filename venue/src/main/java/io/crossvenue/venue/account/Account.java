@@ -60,14 +60,14 @@ public final class Account {
     }
 
     /** The cash, and how much of it resting children leave free. */
-public record Balance(long cashMicros, long freeMicros) {}
+    public record Balance(long cashMicros, long freeMicros) {}
 
-/** Null at a venue that takes any order. */
-public @Nullable Balance balance() {
-return funded ? new Balance(balanceMicros, balanceMicros - heldMicros) : null;
-}
+    /** Null at a venue that takes any order. */
+    public @Nullable Balance balance() {
+        return funded ? new Balance(balanceMicros, balanceMicros - heldMicros) : null;
+    }
 
-public void setCash(BigDecimal dollars) {
+    public void setCash(BigDecimal dollars) {
         funded = true;
         balanceMicros = dollars.movePointRight(6).longValueExact();
     }

@@ -17,7 +17,7 @@ final class FeedServer implements Subscriber.Registry {
     private final Feed feed;
     private final List<Subscriber> subscribers = new ArrayList<>();
     private final @Nullable Route[] routes;
-    private final Map<Subscriber, IntHashSet> contracts = new IdentityHashMap<>();
+    private final IdentityHashMap<Subscriber, IntHashSet> contracts = new IdentityHashMap<>();
     private final List<Subscriber> skipping = new ArrayList<>();
     private final int subscribersMax;
     private boolean frozen;

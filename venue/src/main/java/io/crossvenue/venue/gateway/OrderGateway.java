@@ -1,8 +1,7 @@
 package io.crossvenue.venue.gateway;
 
-import io.crossvenue.venue.account.Account;
-import java.util.List;
 import io.crossvenue.platform.Connection;
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.engine.EngineReport;
@@ -11,6 +10,7 @@ import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.orders.Reply;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
 /** The venue's FIX connections. */
@@ -92,9 +92,8 @@ public final class OrderGateway implements OrderPort {
         }
     }
 
-public void tell(Account.Balance balance) {
-if (!stalled) {
-List.copyOf(links).forEach(link -> link.tell(balance));
-}
-}
+    @Override
+    public void tell(Account.Balance balance) {
+        List.copyOf(links).forEach(link -> link.tell(balance));
+    }
 }

@@ -1,15 +1,15 @@
 package io.crossvenue.venue.gateway;
 
-import io.crossvenue.venue.account.Account;
-import io.crossvenue.venuefix.orders.BalanceCodec;
 import io.crossvenue.fix.FixConnection;
 import io.crossvenue.fix.FixFields;
 import io.crossvenue.fix.FixSettings;
 import io.crossvenue.fix.Tag;
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.engine.EngineReport;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venue.runtime.DelayLine;
+import io.crossvenue.venuefix.orders.BalanceCodec;
 import io.crossvenue.venuefix.orders.Dialect;
 import io.crossvenue.venuefix.orders.ReplyWriter;
 import io.crossvenue.venuefix.orders.RequestCodec;
@@ -30,7 +30,7 @@ final class OrderLink implements FixConnection.Listener {
     private @Nullable DeskSession session;
     private boolean answered;
     private int onTheWay;
-private Account.@Nullable Balance told;
+    private Account.@Nullable Balance told;
 
     OrderLink(Context context, OrderGateway gateway, long number) {
         this.context = context;
@@ -112,18 +112,21 @@ private Account.@Nullable Balance told;
     }
 
     /** Sends the balance, unless this connection has had it. */
-void tell(Account.Balance balance) {
-if (answered && !balance.equals(told)) {
-told = balance;
-travel(outbound, Context.nanos(context.settings().reportLagMs()), () -> gateway.recorder.afterWriting(() -> {
-if (fix.isOpen()) {
-BalanceCodec.send(fix, balance.cashMicros(), balance.freeMicros());
-}
-}));
-}
-}
+    void tell(Account.Balance balance) {
+        if (answered && !balance.equals(told)) {
+            told = balance;
+            travel(
+                    outbound,
+                    Context.nanos(context.settings().reportLagMs()),
+                    () -> gateway.recorder.afterWriting(() -> {
+                        if (fix.isOpen()) {
+                            BalanceCodec.send(fix, balance.cashMicros(), balance.freeMicros());
+                        }
+                    }));
+        }
+    }
 
-void requestResend(int messages) {
+    void requestResend(int messages) {
         if (answered) {
             fix.requestResend(messages);
         }

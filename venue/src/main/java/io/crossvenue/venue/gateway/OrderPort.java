@@ -1,6 +1,7 @@
 package io.crossvenue.venue.gateway;
 
 import io.crossvenue.platform.Connection;
+import io.crossvenue.venue.account.Account;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.engine.EngineReport;
 
@@ -18,4 +19,7 @@ public interface OrderPort {
     void requestResend();
 
     void stall(boolean now);
+
+    /** Sends the balance to each connection that lacks it. A dialect whose clients ask for it does nothing. */
+    default void tell(Account.Balance balance) {}
 }

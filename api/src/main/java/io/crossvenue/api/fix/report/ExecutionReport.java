@@ -115,9 +115,9 @@ public record ExecutionReport(
         }
         writeAccount(out, terms.options().account());
         if (terms.options().reduceOnly()) {
-out.text(Tag.POSITION_EFFECT, Instructions.CLOSE);
-}
-if (terms.options().postOnly()) {
+            out.text(Tag.POSITION_EFFECT, Instructions.CLOSE);
+        }
+        if (terms.options().postOnly()) {
             out.text(Tag.EXEC_INST, Instructions.POST_ONLY);
         }
     }

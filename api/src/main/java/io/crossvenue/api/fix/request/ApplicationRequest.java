@@ -39,16 +39,20 @@ public sealed interface ApplicationRequest {
                         subscribes(message),
                         Filter.read(message),
                         TradePeriod.read(message));
-            case "AN" -> new PositionList(Origin.of(message, PositionList.POS_REQ_ID), message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message), Filter.read(message).symbol());
-default -> new Other(Origin.named(message, ""));
+            case "AN" ->
+                new PositionList(
+                        Origin.of(message, PositionList.POS_REQ_ID),
+                        message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message),
+                        Filter.read(message).symbol());
+            default -> new Other(Origin.named(message, ""));
         };
     }
 
     private static boolean subscribes(Inbound message) {
-return message.has(Tag.SUBSCRIPTION_REQUEST_TYPE) && message.oneOf(Tag.SUBSCRIPTION_REQUEST_TYPE, "012") != '0';
-}
+        return message.has(Tag.SUBSCRIPTION_REQUEST_TYPE) && message.oneOf(Tag.SUBSCRIPTION_REQUEST_TYPE, "012") != '0';
+    }
 
-/** NewOrderSingle. */
+    /** NewOrderSingle. */
     record NewOrder(Origin origin, OrderFields orderFields) implements ApplicationRequest {
         public OrderTarget target() {
             return new OrderTarget(orderFields.symbol(), origin.id(), null);
@@ -88,16 +92,17 @@ return message.has(Tag.SUBSCRIPTION_REQUEST_TYPE) && message.oneOf(Tag.SUBSCRIPT
             implements ApplicationRequest {}
 
     /**
- * RequestForPositions.
- *
- * @param snapshot it asks for positions as they are, and neither for trades nor for a subscription
- */
-record PositionList(Origin origin, boolean snapshot, @Nullable String symbol) implements ApplicationRequest {
-public static final int POS_REQ_ID = 710;
-private static final int POS_REQ_TYPE = 724;
-}
+     * RequestForPositions.
+     *
+     * @param snapshot it asks for positions as they are, and neither for trades nor for a subscription
+     */
+    record PositionList(
+            Origin origin, boolean snapshot, @Nullable String symbol) implements ApplicationRequest {
+        public static final int POS_REQ_ID = 710;
+        private static final int POS_REQ_TYPE = 724;
+    }
 
-/** A type of message that we do not take. */
+    /** A type of message that we do not take. */
     record Other(Origin origin) implements ApplicationRequest {}
 
     /**

@@ -16,21 +16,23 @@ public record Instructions(
         @Nullable String destinations,
         @Nullable Long workForMillis,
         @Nullable BigDecimal payForSpeed,
-        @Nullable Long enterByMicros, @Nullable String positionEffect) {
+        @Nullable Long enterByMicros,
+        @Nullable String positionEffect) {
 
     /** ExecInst's "participate, do not initiate". */
     public static final String POST_ONLY = "6";
 
     public static final String CLOSE = "C";
 
-static Instructions read(Inbound message) {
+    static Instructions read(Inbound message) {
         return new Instructions(
                 message.optionalText(Tag.ACCOUNT),
                 message.optionalText(Tag.EXEC_INST),
                 message.optionalText(Tag.EX_DESTINATION),
                 message.has(Tag.WORK_FOR_MS) ? message.number(Tag.WORK_FOR_MS) : null,
                 message.has(Tag.PAY_FOR_SPEED) ? message.decimal(Tag.PAY_FOR_SPEED) : null,
-                message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null, message.optionalText(Tag.POSITION_EFFECT));
+                message.has(Tag.VALID_UNTIL_TIME) ? message.micros(Tag.VALID_UNTIL_TIME) : null,
+                message.optionalText(Tag.POSITION_EFFECT));
     }
 
     /** These options with what is stated in place of theirs, or a {@link Refusal}. */
@@ -44,9 +46,9 @@ static Instructions read(Inbound message) {
             options = options.withPostOnly(true);
         }
         if (positionEffect != null) {
-options = options.withReduceOnly(positionEffect.equals(CLOSE));
-}
-if (destinations != null) {
+            options = options.withReduceOnly(positionEffect.equals(CLOSE));
+        }
+        if (destinations != null) {
             options = options.withVenues(List.of(destinations.strip().split("[ ,]+", -1)));
         }
         if (workForMillis != null) {

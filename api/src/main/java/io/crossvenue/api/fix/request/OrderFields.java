@@ -97,7 +97,7 @@ public record OrderFields(
         keep("Account(1)", options.account().isEmpty() || stated.account().equals(options.account()));
         keep("ExecInst(18)", stated.postOnly() == options.postOnly());
         keep("PositionEffect(77)", stated.reduceOnly() == options.reduceOnly());
-keep("ExDestination(100)", stated.venues().equals(options.venues()));
+        keep("ExDestination(100)", stated.venues().equals(options.venues()));
         keep("WorkForMs(" + Tag.WORK_FOR_MS + ")", stated.workForMillis() == options.workForMillis());
         keep("PayForSpeed(" + Tag.PAY_FOR_SPEED + ")", Objects.equals(stated.payForSpeed(), options.payForSpeed()));
 

@@ -1,7 +1,7 @@
 package io.crossvenue.api.fix.request;
 
-import io.crossvenue.fix.Tag;
 import io.crossvenue.api.fix.session.Inbound;
+import io.crossvenue.fix.Tag;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -23,7 +23,7 @@ public final class ChildEffects {
 
     public void proposed(Order order, Child child) {
         liquidity.opened(order, child);
-liquidity.costs.proposed(order, child);
+        liquidity.costs.proposed(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);
@@ -49,7 +49,7 @@ liquidity.costs.proposed(order, child);
             book.resize(Liquidity.ownChild(order, child), child.atRisk());
             book.arrives(child.id(), when);
             liquidity.restingSizes.acknowledged(order, child);
-liquidity.gateway(child).funds().answered(child.id());
+            liquidity.gateway(child).funds().answered(child.id());
         }
     }
 
@@ -118,7 +118,7 @@ liquidity.gateway(child).funds().answered(child.id());
             book.markGone(ours.side(), ours.price(), when);
         }
         liquidity.closed(order, child);
-liquidity.costs.ended(order, child);
+        liquidity.costs.ended(order, child);
         liquidity.restingSizes.ended(order, child);
         sweep.childEnded(book, liquidity.feed(child.venue()));
     }

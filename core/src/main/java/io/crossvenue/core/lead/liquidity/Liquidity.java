@@ -48,7 +48,7 @@ public final class Liquidity {
     public final VenueQueues queues = new VenueQueues();
 
     public final CrossedListings crossed;
-public final ChildCosts costs;
+    public final ChildCosts costs;
 
     private final Market market;
     private final Time time;
@@ -68,7 +68,7 @@ public final ChildCosts costs;
         this.market = market;
         this.time = time;
         crossed = new CrossedListings(this, proposals);
-costs = new ChildCosts(this, proposals);
+        costs = new ChildCosts(this, proposals);
         refusedTerms = new RefusedTerms(time);
         this.proposals = proposals;
         this.gateways = gateways;

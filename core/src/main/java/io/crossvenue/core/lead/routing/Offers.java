@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import java.util.Objects;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
@@ -14,6 +13,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -23,11 +23,11 @@ final class Offers {
     private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
     final VenueCaps caps;
-private final Liquidity liquidity;
+    private final Liquidity liquidity;
     private final OrderScheduler scheduler;
 
     Offers(VenueCaps caps, Liquidity liquidity, OrderScheduler scheduler) {
-this.caps = caps;
+        this.caps = caps;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
     }
@@ -133,11 +133,12 @@ this.caps = caps;
     /** A level that is taken in bites counts whole. No more colleagues step aside for it than for the first bite. */
     Offer inAllRounds(Taker taker, Offer offer) {
         Book book = offer.book();
-        Offer all = inTheWay(taker, offer).isEmpty() ? offer.inAllRounds(
+        Offer all = inTheWay(taker, offer).isEmpty()
+                ? offer.inAllRounds(
                         taker.terms(), taker.size(), frontReach(taker, book), aheadOfOwn(taker, book, false))
                 : offer.inAllRounds(
                         taker.terms(), taker.size(), offer.childYesPrice(taker.terms()), free(taker, book, false));
-return Objects.requireNonNullElse(caps.trim(taker, all), offer);
+        return Objects.requireNonNullElse(caps.trim(taker, all), offer);
     }
 
     /** What the books whose feeds have just broken had for the order, if it has time to wait for them. It is all in doubt. */
@@ -155,14 +156,16 @@ return Objects.requireNonNullElse(caps.trim(taker, all), offer);
     private @Nullable Offer stale(Taker taker, Book book) {
         Side side = taker.side();
         return justBroke(book) && !taker.terms().options().postOnly()
-                ? caps.trim(taker, Offer.of(
-                        book,
-                        book.staleSide(side.opposite()),
-                        liquidity.rules(book),
-                        taker.terms(),
-                        taker.size(),
-                        anyPrice(side),
-                        free(taker, book, false)))
+                ? caps.trim(
+                        taker,
+                        Offer.of(
+                                book,
+                                book.staleSide(side.opposite()),
+                                liquidity.rules(book),
+                                taker.terms(),
+                                taker.size(),
+                                anyPrice(side),
+                                free(taker, book, false)))
                 : null;
     }
 

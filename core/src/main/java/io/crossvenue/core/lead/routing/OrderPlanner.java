@@ -158,13 +158,14 @@ final class OrderPlanner {
     }
 
     private void rest(Order order, Taker taker, long wanted, List<PlanStep> steps) {
-Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);
-long size = offers.caps.restable(taker, wanted, open);
-if (size == 0) {
-steps.add(new PlanStep.Unplaced(offers.caps.whyUnrestable(taker, open)));
-return;
-}
-Predicate<Book> usable = open.and(book -> offers.caps.most(taker, book, taker.terms().yesLimit(), size) == size);
+        Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);
+        long size = offers.caps.restable(taker, wanted, open);
+        if (size == 0) {
+            steps.add(new PlanStep.Unplaced(offers.caps.whyUnrestable(taker, open)));
+            return;
+        }
+        Predicate<Book> usable =
+                open.and(book -> offers.caps.most(taker, book, taker.terms().yesLimit(), size) == size);
         boolean withdrawn = order.hold() == Hold.EXPIRING;
         RestingPlacement.Place place = resting.place(
                 order, size, usable.and(book -> liquidity.gateway(book).expiry().mayRest(order, withdrawn)));

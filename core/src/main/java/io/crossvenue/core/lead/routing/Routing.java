@@ -48,7 +48,7 @@ public final class Routing implements Decisions.Decider {
     public final OrderScheduler scheduler;
     private final ReservedPrices reserved;
     private final Holds holds;
-private final VenueCaps caps;
+    private final VenueCaps caps;
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
@@ -84,7 +84,7 @@ private final VenueCaps caps;
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
         caps = new VenueCaps(proposals, liquidity);
-Offers offers = new Offers(caps, liquidity, scheduler);
+        Offers offers = new Offers(caps, liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
@@ -113,7 +113,7 @@ Offers offers = new Offers(caps, liquidity, scheduler);
     public void arrive(long number, TakingPlan surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         caps.arrived(proposals.order(number));
-work.arrival = surveyed;
+        work.arrival = surveyed;
         decide(number);
         work.arrival = null;
     }
@@ -165,10 +165,10 @@ work.arrival = surveyed;
                 || liquidity.ended(order.key().contract())) {
             stop(order, Stop.CONTRACT_CLOSED);
         } else if (caps.closedAll(order)) {
-stop(order, Stop.NOTHING_TO_CLOSE);
-} else {
+            stop(order, Stop.NOTHING_TO_CLOSE);
+        } else {
             holds.followClocks(order);
-caps.withdrawExcess(order);
+            caps.withdrawExcess(order);
         }
         order = proposals.order(number);
         Terms wanted = order.amending();

@@ -1,11 +1,11 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.PassedOver.Why;
@@ -107,8 +107,12 @@ final class UnusedSize {
             } else if (ofVenue != null) {
                 why = ofVenue;
             } else if (ours.unclaimed(side, yesPrice, others) > taken && offered < terms.size()) {
-                Why cap = offers.caps.why(taker, book, yesPrice, Math.max(offered + Sizes.ONE, liquidity.rules(book).minTakingSize()));
-why = cap != null ? cap : blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
+                Why cap = offers.caps.why(
+                        taker,
+                        book,
+                        yesPrice,
+                        Math.max(offered + Sizes.ONE, liquidity.rules(book).minTakingSize()));
+                why = cap != null ? cap : blocked ? Why.OWN_ORDER_AHEAD : Why.TERMS;
             } else if (others > taken && offered < terms.size()) {
                 why = Why.CLAIMED;
             }

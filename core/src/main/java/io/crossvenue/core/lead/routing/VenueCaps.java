@@ -1,102 +1,129 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.market.Book;
+import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.Closable;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Level;
-import io.crossvenue.core.lead.liquidity.Liquidity;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
+import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
+import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
-import io.crossvenue.core.lead.jobs.Proposals;
-import io.crossvenue.core.gateway.VenueFunds;
+import org.jspecify.annotations.Nullable;
+
 /** The most that an order may send to a venue, whatever its book shows: what the venue can pay for, and what a reduce-only order can close there. */
 record VenueCaps(Proposals proposals, Liquidity liquidity) {
-/** The first part of the offer that is within the cap. Null if that is too small for a child. */
-@Nullable Offer trim(Taker taker, @Nullable Offer offer) {
-    if (offer == null || !capped(taker, offer.book())) {
-        return offer;
+    /** The first part of the offer that is within the cap. Null if that is too small for a child. */
+    @Nullable
+    Offer trim(Taker taker, @Nullable Offer offer) {
+        if (offer == null || !capped(taker, offer.book())) {
+            return offer;
+        }
+        long size = 0;
+        for (Level level : offer.levels()) {
+            size = Math.max(
+                    size,
+                    most(
+                            taker,
+                            offer.book(),
+                            taker.terms().outcome().price(level.price(), Outcome.YES),
+                            size + level.size()));
+        }
+        return size == 0 || size < offer.rules().minTakingSize()
+                ? null
+                : Planner.split(List.of(offer), taker.terms().side(), size).get(0);
     }
-    long size = 0;
-    for (Level level : offer.levels()) {
-        size = Math.max(size, most(taker, offer.book(), taker.terms().outcome().price(level.price(), Outcome.YES), size + level.size()));
+
+    /** The most of this size that may go to the book, at a price of YES. */
+    long most(Taker taker, Book book, int price, long size) {
+        return capped(taker, book)
+                ? liquidity.costs.affordable(book, taker.side(), price, Math.min(size, held(taker, book)))
+                : size;
     }
-    return size == 0 || size < offer.rules().minTakingSize() ? null : Planner.split(List.of(offer), taker.terms().side(), size).get(0);
-}
 
-/** The most of this size that may go to the book, at a price of YES. */
-long most(Taker taker, Book book, int price, long size) {
-    return capped(taker, book) ? liquidity.costs.affordable(book, taker.side(), price, Math.min(size, held(taker, book))) : size;
-}
-
-/** Which cap, if any, rules out a child of this size. */
-PassedOver.@Nullable Why why(Taker taker, Book book, int price, long size) {
-    if (most(taker, book, price, size) == size) {
-        return null;
+    /** Which cap, if any, rules out a child of this size. */
+    PassedOver.@Nullable Why why(Taker taker, Book book, int price, long size) {
+        if (most(taker, book, price, size) == size) {
+            return null;
+        }
+        return held(taker, book) < size ? PassedOver.Why.NOT_HELD : PassedOver.Why.NO_FUNDS;
     }
-    return held(taker, book) < size ? PassedOver.Why.NOT_HELD : PassedOver.Why.NO_FUNDS;
-}
 
-/** The largest part of this size that one of the usable books may take to rest. It is the whole size if none is usable. */
-long restable(Taker taker, long size, Predicate<Book> usable) {
-    long most = -1;
-    for (Book book : liquidity.books(taker.contract(), taker.terms())) {
-        if (most < size && usable.test(book)) {
-            most = Math.max(most, most(taker, book, taker.terms().yesLimit(), size));
+    /** The largest part of this size that one of the usable books may take to rest. It is the whole size if none is usable. */
+    long restable(Taker taker, long size, Predicate<Book> usable) {
+        long most = -1;
+        for (Book book : liquidity.books(taker.contract(), taker.terms())) {
+            if (most < size && usable.test(book)) {
+                most = Math.max(most, most(taker, book, taker.terms().yesLimit(), size));
+            }
+        }
+        return most < 0 ? size : most;
+    }
+
+    /** Why nothing is {@link #restable}. */
+    Hold whyUnrestable(Taker taker, Predicate<Book> usable) {
+        return liquidity.books(taker.contract(), taker.terms()).stream()
+                        .anyMatch(book -> usable.test(book) && held(taker, book) > 0)
+                ? Hold.NO_FUNDS
+                : Hold.NO_VENUE;
+    }
+
+    /** Alerts if a new order has passed a venue over for its cash. */
+    void arrived(Order order) {
+        for (Book book : liquidity.books(order)) {
+            VenueFunds funds = liquidity.gateway(book).funds();
+            if (funds.limited()
+                    && order.arrival().passedOver().stream()
+                            .anyMatch(level -> level.why() == PassedOver.Why.NO_FUNDS
+                                    && level.venue().equals(book.venue()))) {
+                funds.ranShort();
+            }
         }
     }
-    return most < 0 ? size : most;
-}
 
-/** Why nothing is {@link #restable}. */
-Hold whyUnrestable(Taker taker, Predicate<Book> usable) {
-    return liquidity.books(taker.contract(), taker.terms()).stream().anyMatch(book -> usable.test(book) && held(taker, book) > 0) ? Hold.NO_FUNDS : Hold.NO_VENUE;
-}
+    /** How much of the order's free size could go to any venue. */
+    long routable(Order order) {
+        return order.terms().options().reduceOnly()
+                ? Math.min(order.free(), Closable.total(proposals.ledger(), order.key(), order.terms(), 0))
+                : order.free();
+    }
 
-/** Alerts if a new order has passed a venue over for its cash. */
-void arrived(Order order) {
-    for (Book book : liquidity.books(order)) {
-        VenueFunds funds = liquidity.gateway(book).funds();
-        if (funds.limited() && order.arrival().passedOver().stream().anyMatch(level -> level.why() == PassedOver.Why.NO_FUNDS && level.venue().equals(book.venue()))) {
-            funds.ranShort();
+    /** Whether it is a reduce-only order that has closed all that it can. */
+    boolean closedAll(Order order) {
+        return order.terms().options().reduceOnly() && order.unsettledChildren().isEmpty() && routable(order) == 0;
+    }
+
+    /** Cancels a reduce-only order's children where a bust, an adjustment or another order has left too little to close. */
+    void withdrawExcess(Order order) {
+        if (order.terms().options().reduceOnly()) {
+            Map<String, Long> left = Closable.byVenue(
+                    proposals.ledger(), order.key().trader(), order.key().contract(), order.terms(), 0);
+            order.unsettledChildren().stream()
+                    .filter(child -> child.intent().resting()
+                            && !child.state().ended()
+                            && left.getOrDefault(child.venue(), 0L) < 0)
+                    .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
+                    .forEach(child -> liquidity.gateway(child).cancel(child.id()));
         }
     }
-}
 
-/** How much of the order's free size could go to any venue. */
-long routable(Order order) {
-    return order.terms().options().reduceOnly() ? Math.min(order.free(), Closable.total(proposals.ledger(), order.key(), order.terms(), 0)) : order.free();
-}
-
-/** Whether it is a reduce-only order that has closed all that it can. */
-boolean closedAll(Order order) {
-    return order.terms().options().reduceOnly() && order.unsettledChildren().isEmpty() && routable(order) == 0;
-}
-
-/** Cancels a reduce-only order's children where a bust, an adjustment or another order has left too little to close. */
-void withdrawExcess(Order order) {
-    if (order.terms().options().reduceOnly()) {
-        Map<String, Long> left = Closable.byVenue(proposals.ledger(), order.key().trader(), order.key().contract(), order.terms(), 0);
-        order.unsettledChildren().stream()
-            .filter(child -> child.intent().resting() && !child.state().ended() && left.getOrDefault(child.venue(), 0L) < 0)
-            .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
-            .forEach(child -> liquidity.gateway(child).cancel(child.id()));
+    private boolean capped(Taker taker, Book book) {
+        return taker.terms().options().reduceOnly()
+                || liquidity.gateway(book).funds().limited();
     }
-}
 
-private boolean capped(Taker taker, Book book) {
-    return taker.terms().options().reduceOnly() || liquidity.gateway(book).funds().limited();
-}
-
-private long held(Taker taker, Book book) {
-    return taker.terms().options().reduceOnly()
-        ? Math.max(0, Closable.byVenue(proposals.ledger(), taker.trader(), taker.contract(), taker.terms(), 0).getOrDefault(book.venue(), 0L))
-        : Long.MAX_VALUE;
-}
+    private long held(Taker taker, Book book) {
+        return taker.terms().options().reduceOnly()
+                ? Math.max(
+                        0,
+                        Closable.byVenue(proposals.ledger(), taker.trader(), taker.contract(), taker.terms(), 0)
+                                .getOrDefault(book.venue(), 0L))
+                : Long.MAX_VALUE;
+    }
 }

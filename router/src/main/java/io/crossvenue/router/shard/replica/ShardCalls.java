@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import java.util.Map;
-import java.util.TreeMap;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
@@ -15,6 +13,8 @@ import io.crossvenue.router.shard.leader.CallHandlers;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.reads.SharedConfirmations;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Answers the calls about the shard as a whole: how far it has committed, its health, and its wait for a venue. */
 record ShardCalls(
@@ -24,7 +24,7 @@ record ShardCalls(
         handlers.on(Call.ShowHealth.class, (caller, show) -> showHealth(caller));
         handlers.on(Call.CheckHeard.class, this::checkHeard);
         handlers.on(Call.ShowBalances.class, (caller, show) -> showBalances(caller));
-handlers.on(Call.Waive.class, this::waive);
+        handlers.on(Call.Waive.class, this::waive);
     }
 
     private void readIndex(Caller caller) {
@@ -48,12 +48,16 @@ handlers.on(Call.Waive.class, this::waive);
     }
 
     private void showBalances(Caller caller) {
-Map<String, VenueFunds.Balance> balances = new TreeMap<>();
-committed.desk().venues().forEach(venue -> balances.computeIfAbsent(venue.name(), name -> term.leader.gateway(name).funds().reported()));
-caller.tell(new Notice.BalancesAre(caller.id(), balances));
-}
+        Map<String, VenueFunds.Balance> balances = new TreeMap<>();
+        committed
+                .desk()
+                .venues()
+                .forEach(venue -> balances.computeIfAbsent(
+                        venue.name(), name -> term.leader.gateway(name).funds().reported()));
+        caller.tell(new Notice.BalancesAre(caller.id(), balances));
+    }
 
-private void waive(Caller caller, Call.Waive waive) {
+    private void waive(Caller caller, Call.Waive waive) {
         context.lastWord(caller).checkAge();
         term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by()));
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
