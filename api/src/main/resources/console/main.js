@@ -4,6 +4,8 @@ import { routers } from "./net/routers.js";
 import { signOut } from "./net/session.js";
 import { OrderStream } from "./net/stream.js";
 import { startOperations } from "./operations/page.js";
+import { startExecution } from "./reports/execution.js";
+import { startSearch } from "./reports/search.js";
 import { signIn } from "./sign-in.js";
 import { Orders } from "./trade/orders.js";
 import { startTrade } from "./trade/page.js";
@@ -12,6 +14,9 @@ import { byId, say } from "./ui/dom.js";
 import { shortcuts, startKeyboard } from "./ui/keyboard.js";
 import { setVenues } from "./ui/venues.js";
 
+/** Each role's pages, the first of which opens. @type {Record<string, string[]>} */
+const PAGES = { trader: ["trade"], operator: ["trade", "operations", "reports"], auditor: ["reports", "operations"] };
+
 routers.watch();
 const me = await signIn(async () => {
   /** @type {{venues: {name: string}[]}} */
@@ -19,12 +24,14 @@ const me = await signIn(async () => {
   setVenues(venues.map(({ name }) => name));
   await routers.probed;
 });
-let operator = me.role === "operator";
+let { role } = me;
 
 function showPage() {
-  byId("to-operations").hidden = !operator;
-  const shown = operator && location.hash === "#operations" ? "operations" : "trade";
-  for (const page of ["trade", "operations"]) {
+  const pages = PAGES[role];
+  const shown = pages.find((page) => location.hash === `#${page}`) ?? pages[0];
+  document.body.dataset.role = role;
+  for (const page of PAGES.operator) {
+    byId(`to-${page}`).hidden = !pages.includes(page);
     byId(page).hidden = page !== shown;
     byId(`to-${page}`).ariaCurrent = page === shown ? "page" : null;
   }
@@ -32,7 +39,7 @@ function showPage() {
 
 /** At once, and not when the browser reports the new address, so that the next key finds the page. @param {string} page */
 function goTo(page) {
-  if (!byId(page).hidden) return false;
+  if (!byId(page).hidden || !PAGES[role].includes(page)) return false;
   location.hash = page;
   showPage();
   return true;
@@ -45,7 +52,7 @@ addEventListener("hashchange", showPage);
 showPage();
 startKeyboard();
 startAim();
-shortcuts(byId("app"), { 1: () => goTo("trade"), 2: () => operator && goTo("operations") });
+shortcuts(byId("app"), { 1: () => goTo("trade"), 2: () => goTo("operations") });
 
 const orders = new Orders();
 const stream = new OrderStream({
@@ -58,10 +65,12 @@ const stream = new OrderStream({
 });
 routers.addEventListener("change", () => showConnection(stream.live));
 
-const kills = watchKills(({ role }) => {
-  operator = role === "operator";
+const kills = watchKills((signedIn) => {
+  role = signedIn.role;
   showPage();
 });
 startTrade(me, orders);
 // It asks for nothing while it is hidden.
 startOperations(() => kills.restart());
+startExecution();
+startSearch();

@@ -152,6 +152,11 @@ public final class ApiClient {
         return json(new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null), false);
     }
 
+    /** A read that may take minutes. */
+    public JsonNode report(String path) throws IOException, InterruptedException {
+        return json(new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null, Duration.ofHours(1)), false);
+    }
+
     /** A POST that changes nothing. */
     public JsonNode ask(String path, JsonNode body) throws IOException, InterruptedException {
         return json(new Request("POST", path, JSON_TYPE, bytes(body), null), false);

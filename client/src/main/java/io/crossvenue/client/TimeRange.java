@@ -3,11 +3,12 @@ package io.crossvenue.client;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/** A stretch of time in which fills happened. */
+/** A stretch of time in which fills happened, or orders entered. */
 public final class TimeRange {
     @Option(
             names = "--from",
@@ -22,6 +23,11 @@ public final class TimeRange {
             converter = Moment.class,
             description = "The end, which is not included. Default: now.")
     public @Nullable Instant to;
+
+    /** As parameters of a URL. */
+    public String query() {
+        return "from=" + Objects.toString(from, "") + "&to=" + Objects.toString(to, "");
+    }
 
     static final class Moment implements CommandLine.ITypeConverter<Instant> {
         @Override

@@ -45,6 +45,7 @@ class HttpApiTest {
         for (String id : List.of(
                 "listOpenOrders",
                 "exportDeskFills",
+                "reportExecution",
                 "getHealth",
                 "listChanges",
                 "getLimits",

@@ -25,6 +25,8 @@ public final class Capacity {
     private final Pool operatorExports = new Pool("exports", 4, 2);
     private final Pool dropCopies = new Pool("streams of the whole desk", 8, 4);
     private final Pool bookStreams = new Pool("book streams", 10_000, 64);
+    private final Pool searches = new Pool("searches of orders", 64, 8);
+    private final Pool reports = new Pool("execution reports", 4, 2);
     private final ByteBudget unreadRequests;
     private final ByteBudget unreadAnswers;
 
@@ -87,6 +89,14 @@ public final class Capacity {
 
     Pool bookStreams() {
         return bookStreams;
+    }
+
+    Pool searches() {
+        return searches;
+    }
+
+    Pool reports() {
+        return reports;
     }
 
     Pool exports() {

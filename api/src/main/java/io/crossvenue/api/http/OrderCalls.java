@@ -24,7 +24,6 @@ final class OrderCalls {
     /** The id of the operation. */
     static final String SUBMIT = "submitOrder";
 
-    private static final int PAGE = 100;
     private static final int NOTE_LENGTH_MAX = 500;
 
     private final Front front;
@@ -69,17 +68,6 @@ final class OrderCalls {
         Amendment amendment = OrderJson.amendment(call.body("amendId", "size", "limit"));
         return front.amend(call.trader(), named(call), amendment, call.timing())
                 .thenCompose(accepted -> answer(call, amendStatus(accepted), accepted.order()));
-    }
-
-    CompletableFuture<HttpAnswer> list(HttpCall call) {
-        Query query = call.query("open", "cursor", "limit");
-        return front.orders(call.trader().name(), query.flag("open"), query.cursor(), query.limit(PAGE))
-                .thenCompose(page -> answer(call, page));
-    }
-
-    CompletableFuture<HttpAnswer> listAllOpen(HttpCall call) {
-        Query query = call.query("cursor", "limit");
-        return front.allOpenOrders(query.cursor(), query.limit(PAGE)).thenCompose(page -> answer(call, page));
     }
 
     CompletableFuture<HttpAnswer> resume(HttpCall call) {
@@ -140,7 +128,7 @@ final class OrderCalls {
         return written(workers, List.of(order), () -> HttpAnswer.json(status, order, OrderJson::order));
     }
 
-    private static CompletableFuture<HttpAnswer> answer(HttpCall call, Front.Page page) {
+    static CompletableFuture<HttpAnswer> answer(HttpCall call, Front.Page page) {
         return written(call.workers(), page.orders(), () -> HttpAnswer.ok(page, OrderJson::page));
     }
 

@@ -112,7 +112,8 @@ final class Routes {
 
     private void trading(OrderCalls orders) {
         MarketCalls market = new MarketCalls(apiThread);
-        trader(GET, ORDERS, "listOrders", orders::list);
+        OrderListCalls lists = new OrderListCalls(apiThread.front(), capacity.searches());
+        trader(GET, ORDERS, "listOrders", lists::list);
         trader(GET, "/v1/orders/:orderId", "getOrder", orders::get);
         // A cancel lowers risk, so it is never turned away, even in a batch. Each connection has one request at a time.
         add(
@@ -158,7 +159,16 @@ final class Routes {
                         capacity.operatorExports(),
                         0,
                         call -> new FillExport(apiThread, call).ofDesk()));
-        operator(GET, "/orders", "listOpenOrders", orders::listAllOpen);
+        operator(GET, "/orders", "listOpenOrders", lists::listOfDesk);
+        add(
+                GET,
+                "/v1/admin/execution",
+                new Operation(
+                        "reportExecution",
+                        Access.OPERATOR,
+                        capacity.reports(),
+                        0,
+                        call -> new ExecutionReportCall(apiThread.front(), call).answer(local.shards())));
         operator(POST, "/orders/:orderId/resume", "resumeOrder", bare(orders::resume));
         operator(POST, "/children/:childId/settlement", "settleChild", orders::settleByHand);
     }

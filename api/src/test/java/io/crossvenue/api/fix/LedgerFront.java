@@ -40,6 +40,7 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -54,7 +55,9 @@ import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -626,7 +629,17 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice) {
         throw new UnsupportedOperationException();
     }
 

@@ -27,6 +27,7 @@ import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -42,6 +43,8 @@ import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
@@ -347,6 +350,16 @@ final class ScriptedFront implements Front {
     @Override
     public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
         return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
+    public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice) {
+        throw new UnsupportedOperationException();
     }
 
     @Override

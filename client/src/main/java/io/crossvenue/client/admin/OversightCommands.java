@@ -20,11 +20,16 @@ import picocli.CommandLine.Parameters;
 final class OversightCommands {
     private OversightCommands() {}
 
-    @Command(name = "orders", description = "List everyone's open orders, newest first.")
+    @Command(
+            name = "orders",
+            description = "List everyone's open orders, newest first. With --status or --from, finished ones too.")
     static final class Orders extends OrderList {
+        @Option(names = "--trader", description = "Only this trader's.")
+        String owner = "";
+
         @Override
         protected String path() {
-            return OperatorCommand.admin("orders") + "?";
+            return OperatorCommand.admin("orders") + "?trader=" + ApiClient.escape(owner) + "&";
         }
     }
 

@@ -5,7 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.ApiCommand;
+import io.crossvenue.client.TimeRange;
 import java.io.IOException;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Reads pages of orders, and prints them as one list. */
@@ -15,6 +17,21 @@ public abstract class OrderList extends ApiCommand {
     @Option(names = "--limit", description = "How many to show. Default: ${DEFAULT-VALUE}.")
     int limit = 50;
 
+    @Option(names = "--contract", description = "Only this contract's.")
+    String contract = "";
+
+    @Option(names = "--id", description = "Only those with this clientOrderId.")
+    String clientOrderId = "";
+
+    @Option(names = "--account", description = "Only this account's.")
+    String account = "";
+
+    @Option(names = "--status", description = "Only those with one of these statuses, such as filled,expired.")
+    String status = "";
+
+    @Mixin
+    TimeRange entered = new TimeRange();
+
     /** Ready for more parameters. */
     protected abstract String path();
 
@@ -23,8 +40,15 @@ public abstract class OrderList extends ApiCommand {
         ObjectNode all = body();
         ArrayNode orders = all.putArray("orders");
         String cursor = "";
+        String filter = "contract=%s&clientOrderId=%s&account=%s&status=%s&%s&"
+                .formatted(
+                        ApiClient.escape(contract),
+                        ApiClient.escape(clientOrderId),
+                        ApiClient.escape(account),
+                        ApiClient.escape(status),
+                        entered.query());
         do {
-            JsonNode page = api.get(path() + "limit=" + Math.min(PAGE_MAX, limit - orders.size()) + "&cursor="
+            JsonNode page = api.get(path() + filter + "limit=" + Math.min(PAGE_MAX, limit - orders.size()) + "&cursor="
                     + ApiClient.escape(cursor));
             page.path("orders").forEach(orders::add);
             cursor = page.path("nextCursor").textValue();

@@ -62,7 +62,7 @@ public final class OrderImage {
         ended.forEach(visitor);
     }
 
-    FrozenOrders orders() {
+    public FrozenOrders orders() {
         return new FrozenOrders(
                 Stream.of(pages)
                         .flatMap(Arrays::stream)

@@ -124,6 +124,11 @@ public final class OrderTable {
     }
 
     /** Highest first. */
+    public Stream<Order> below(long number) {
+        return walk(number, from -> byNumber.keyBelow(from, marked -> true));
+    }
+
+    /** Highest first. */
     public Stream<Order> openBelow(long number) {
         return walk(number, from -> byNumber.keyBelow(from, OrderTable::markedOpen));
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param keys its own first
  * @param netYesChange what it adds to the holding, beyond what the version that it supersedes did
  * @param lastTradeMicros of its fills and corrections, or {@link #NO_TRADE}
+ * @param traits see {@link OrderTraits}
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are shared on purpose.
 public record PackedOrder(
@@ -19,6 +20,8 @@ public record PackedOrder(
         List<OrderKey> keys,
         long netYesChange,
         long lastTradeMicros,
+        long createdAtMicros,
+        long traits,
         byte[] bytes) {
     public static final long NO_TRADE = Long.MIN_VALUE;
 
@@ -30,6 +33,8 @@ public record PackedOrder(
                 order.keys(),
                 order.netYesSince(order.supersedes()),
                 lastTradeMicros(order),
+                order.createdAtMicros(),
+                OrderTraits.of(order),
                 bytes);
     }
 

@@ -2,8 +2,10 @@ package io.crossvenue.router.archive;
 
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Blocking reads of one shard's stored orders. A list holds one {@link OrderPage} at most. */
@@ -26,6 +28,22 @@ public interface FinishedOrders {
 
     /** Everyone's orders with versions above {@code afterVersion}, lowest first. A corrected one comes again. */
     List<Order> after(long afterVersion, int limit);
+
+    /**
+     * Searches the numbers below {@code beforeNumber} and from {@code lowestNumber} up, for a few milliseconds. It is empty while the orders of an
+     * earlier release are being indexed.
+     */
+    Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit);
+
+    /** Every match from the number {@code restBelow} up, highest first. */
+    record Found(List<Order> orders, long restBelow) {}
+
+    /** The order as it was stored with this version. Null if it has been removed or lost. */
+    @Nullable
+    Order inVersion(long version);
+
+    /** This version or a later one, such that no order in between entered at or after the first time and before the second. */
+    long skipEnteredOutside(long afterVersion, long fromMicros, long toMicros);
 
     /** No order with a version above this one has been removed or lost. Ask after reading the orders. */
     long wholeAfter();

@@ -2,6 +2,7 @@ package io.crossvenue.router.archive;
 
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.platform.Tables;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
     static final int PAGE_ROWS = 2_000;
     private static final int PAGE_BYTES = 1 << 20;
+    private static final int CANDIDATES_MAX = 250;
 
     /** At this pace, about a fifth of the rows that point to orders are waiting to be swept. */
     private static final int SWEPT_FOR_EACH_REMOVED = 4;
@@ -38,6 +41,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private final Tables tables;
     private final OrderSeries series;
     private final OrderIndexes indexes;
+    private final OrderSieve sieve;
     private final HoldingRows holdings;
     private volatile ArchivePosition position;
     private volatile Unindexed recent;
@@ -61,6 +65,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             holdings = new HoldingRows(tables);
 
             recent = Unindexed.stored(tables);
+            sieve = new OrderSieve(tables, recent.after);
             rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
@@ -154,6 +159,43 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
+    public Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit) {
+        if (sieve.isBehind()) {
+            return Optional.empty();
+        }
+        OrderSieve.Candidates candidates =
+                sieve.search(filter, beforeNumber, lowestNumber, Math.min(limit, CANDIDATES_MAX));
+        OrderPage page = new OrderPage(limit);
+        int read = 0;
+        for (long number : candidates.numbers()) {
+            Order order = byNumber(number);
+            if ((order != null && filter.matches(order) && !page.add(order)) || ++read == CANDIDATES_MAX) {
+                return Optional.of(new Found(page.orders(), number));
+            }
+        }
+        return Optional.of(new Found(page.orders(), candidates.restBelow()));
+    }
+
+    @Override
+    public @Nullable Order inVersion(long version) {
+        return version > position.removedThrough() ? series.at(version) : null;
+    }
+
+    @Override
+    public long skipEnteredOutside(long afterVersion, long fromMicros, long toMicros) {
+        return sieve.skipEnteredOutside(afterVersion, position.through(), fromMicros, toMicros);
+    }
+
+    /** Whether an earlier release stored orders that cannot be searched yet. */
+    boolean sieveIsBehind() {
+        return sieve.isBehind();
+    }
+
+    void catchSieveUp() {
+        sieve.catchUp(series, position.removedThrough());
+    }
+
+    @Override
     public long wholeAfter() {
         return position.wholeAfter();
     }
@@ -236,9 +278,11 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
                     (trader, contract, netYes) -> counters.add(HoldingRows.adding(trader, contract, netYes)));
             Unindexed next = recent.next();
             changes.add(next.mark());
+            sieve.writeTo(changes);
             counters.addAll(changes);
             tables.write(counters);
             recent = next;
+            sieve.written();
         }
     }
 
@@ -278,6 +322,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
             int rows = PAGE_ROWS + SWEPT_FOR_EACH_REMOVED * removed[0];
             PointerSweep.step(tables, position.removedThrough(), rows, batch.changes);
         }
+        sieve.sweep(position, removed[0], batch.changes);
         write(batch, next[0]);
         if (removed[0] > 0) {
             tables.sync(); // Else a power cut could bring back a position that promises the discarded rows.
@@ -370,6 +415,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     void write(ArchiveBatch batch, ArchivePosition next) {
         holdings.survey(batch.changes);
         batch.write(next);
+        batch.orders.forEach(sieve::add);
         batch.orders.forEach(order -> recent.add(order, holdings.changeBy(order)));
         reach(next);
     }
@@ -379,6 +425,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         series.ordersAfter(recent.after, (row, i) -> {
             PackedOrder order = row.packed(i);
             recent.add(order, holdings.changeBy(order));
+            sieve.add(order);
             last[0] = order.version();
             return true;
         });

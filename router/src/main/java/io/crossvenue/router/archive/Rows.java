@@ -20,6 +20,7 @@ final class Rows {
     static final byte[] MARKS = {'m'};
     static final byte[] SWEPT_TO = {'p'};
     static final byte[] TIMED_AFTER = {'s'};
+    static final byte[] UNSIEVED = {'u'};
     static final byte[] HOLDINGS_START = {'h'};
     static final byte[] HOLDINGS_END = {'h' + 1};
 
@@ -77,6 +78,22 @@ final class Rows {
     static void holder(byte[] key, BiConsumer<String, String> visitor) {
         String[] names = new String(key, 1, key.length - 1, UTF_8).split("\0", -1);
         visitor.accept(names[0], names[1]);
+    }
+
+    /** Higher blocks sort first. A block has a row for each write that added to it, under the newest version of that write. */
+    static byte[] sieve(long block, long version) {
+        return ByteBuffer.allocate(1 + 2 * Long.BYTES)
+                .put(numbered("F", Long.MAX_VALUE - block))
+                .putLong(version)
+                .array();
+    }
+
+    static long blockInSieve(byte[] key) {
+        return Long.MAX_VALUE - ByteBuffer.wrap(key).getLong(1);
+    }
+
+    static byte[] stretch(long lastVersion) {
+        return numbered("E", lastVersion);
     }
 
     static byte[] tradeTime(long block) {

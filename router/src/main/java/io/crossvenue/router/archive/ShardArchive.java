@@ -111,6 +111,7 @@ public final class ShardArchive implements Archive {
         retention = new Retention(host, loop, options.retentionMillis(), this::write, this::announce);
         loop.execute(() -> {
             retention.start();
+            catchSieveUp();
             new Scrub(loop, workers, archivePeers, this::synced).start();
         });
     }
@@ -379,6 +380,13 @@ public final class ShardArchive implements Archive {
             syncedMore();
             advance();
         });
+    }
+
+    /** It pauses between steps, which leaves most of the writing thread to new orders. */
+    private void catchSieveUp() {
+        if (workers.sieveIsBehind()) {
+            loop.schedule(OrderSieve.CATCH_UP_PAUSE_NS, () -> write(OrderStore::catchSieveUp, this::catchSieveUp));
+        }
     }
 
     /** A store that is being replaced takes no change, and whoever asked for it goes on as if it had changed nothing. */

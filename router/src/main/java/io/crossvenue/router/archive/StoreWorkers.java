@@ -61,6 +61,10 @@ final class StoreWorkers {
         return store.position();
     }
 
+    boolean sieveIsBehind() {
+        return store.sieveIsBehind();
+    }
+
     long countedThrough() {
         return store.countedThrough();
     }

@@ -8,9 +8,11 @@ import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -80,6 +82,16 @@ public sealed interface Call {
 
     /** Orders with numbers below the one given, highest first. Answered with {@link Notice.Many}. */
     record Newest(String owner, boolean openOnly, long beforeNumber, int limit) implements Call {}
+
+    /** The matching orders with numbers below the one given, highest first. Answered with {@link Notice.Matches}. */
+    record Find(OrderFilter filter, long beforeNumber, int limit) implements Call {}
+
+    /**
+     * Adds up some of the archived orders after this version. Answered with {@link Notice.Tallied}.
+     *
+     * @param last it adds up all the rest, open orders included
+     */
+    record TallyExecution(ExecutionQuery query, long afterVersion, boolean last) implements Call {}
 
     /**
      * Finished orders with versions above the one given, lowest first. Answered with {@link Notice.Many}.

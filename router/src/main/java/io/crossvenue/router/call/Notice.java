@@ -5,6 +5,7 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
+import io.crossvenue.core.execution.ExecutionFigures;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
@@ -66,6 +67,12 @@ public sealed interface Notice {
 
     /** A page of orders. */
     record Many(long id, List<Order> orders) implements Notice {}
+
+    /** Every match from the number {@code restBelow} up, which is 0 once the search is over. */
+    record Matches(long id, List<Order> orders, long restBelow) implements Notice {}
+
+    /** The figures of the archived orders through a version, and whether the archive has more. */
+    record Tallied(long id, Map<String, ExecutionFigures.Packed> rows, long through, boolean more) implements Notice {}
 
     /**
      * A trader's changed orders, in version order.

@@ -16,6 +16,7 @@ import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -251,6 +252,29 @@ public final class ClusterFront implements Front {
                 limit,
                 before -> new Call.Newest(trader, openOnly, before, limit),
                 (positions, parts, most) -> Pages.newest(parts, most));
+    }
+
+    @Override
+    public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
+        try {
+            List<Long> positions = positions(from, Long.MAX_VALUE);
+            List<CompletableFuture<Notice.Matches>> parts = allShards().stream()
+                    .map(shard -> read(
+                            shard,
+                            by,
+                            new Call.Find(filter, positions.get(shard), limit),
+                            ShardReads.CONFIRMED,
+                            Notice.Matches.class::cast))
+                    .toList();
+            return map(Futures.all(parts), all -> Pages.matches(all, limit));
+        } catch (Refusal refusal) {
+            return CompletableFuture.failedFuture(refusal);
+        }
+    }
+
+    @Override
+    public CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice) {
+        return read(shard, "", slice, ShardReads.CONFIRMED, Notice.Tallied.class::cast);
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.crossvenue.core.ledger.FirstSentOrders;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
@@ -26,6 +27,8 @@ import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
+import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.call.VenueContact;
 import java.util.List;
@@ -135,6 +138,11 @@ public interface Front {
 
     /** A trader's orders, newest first. The limit is 1 to 1,000. */
     CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit);
+
+    /** The matching orders, newest first. A page may be short or empty although more follow. */
+    CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit);
+
+    CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice);
 
     /** Everyone's open orders, newest first. */
     CompletableFuture<Page> allOpenOrders(Cursor from, int limit);

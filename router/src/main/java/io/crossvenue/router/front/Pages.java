@@ -2,11 +2,13 @@ package io.crossvenue.router.front;
 
 import io.crossvenue.core.order.Order;
 import io.crossvenue.router.archive.OrderPage;
+import io.crossvenue.router.call.Notice;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** Makes one page from each shard's next orders. */
 final class Pages {
@@ -35,35 +37,41 @@ final class Pages {
     }
 
     static Front.Page newest(List<List<Order>> parts, int limit) {
+        return matches(
+                parts.stream()
+                        .map(part -> new Notice.Matches(
+                                0,
+                                part,
+                                OrderPage.of(part, limit).full()
+                                        ? part.get(part.size() - 1).number()
+                                        : 0))
+                        .toList(),
+                limit);
+    }
+
+    static Front.Page matches(List<Notice.Matches> parts, int limit) {
         List<Order> page = new ArrayList<>();
-        int[] taken = new int[parts.size()];
-        while (page.size() < limit) {
-            Optional<Integer> next = IntStream.range(0, taken.length)
-                    .filter(shard -> taken[shard] < parts.get(shard).size())
-                    .boxed()
-                    .min(Comparator.comparing(shard -> parts.get(shard).get(taken[shard]), NEWEST_FIRST));
+        List<Rest> rests = parts.stream()
+                .map(part -> new Rest(new ArrayDeque<>(part.orders()), part.restBelow()))
+                .toList();
+        // A shard that has more than it sent could have an order that comes before the others' next.
+        while (page.size() < limit && rests.stream().noneMatch(rest -> rest.sent.isEmpty() && rest.unsentBelow > 0)) {
+            Optional<Rest> next = rests.stream()
+                    .filter(rest -> !rest.sent.isEmpty())
+                    .min(Comparator.comparing(rest -> rest.sent.getFirst(), NEWEST_FIRST));
             if (next.isEmpty()) {
                 return new Front.Page(page, null);
             }
-            Order order = parts.get(next.get()).get(taken[next.get()]++);
-            page.add(order);
-            List<Order> part = parts.get(next.get());
-            if (taken[next.get()] == part.size() && OrderPage.of(part, limit).full()) {
-                break; // That shard may have more, which could come before the others' next.
-            }
+            page.add(next.get().sent.remove());
         }
-        return new Front.Page(
-                page,
-                new Cursor(IntStream.range(0, taken.length)
-                        .mapToObj(shard -> restBefore(parts.get(shard), taken[shard]))
-                        .toList()));
+        return new Front.Page(page, new Cursor(rests.stream().map(Rest::before).toList()));
     }
 
-    /** It is fixed even for a shard that gave the page nothing, whose newer orders would otherwise come on a later page. */
-    private static long restBefore(List<Order> part, int taken) {
-        if (taken > 0) {
-            return part.get(taken - 1).number();
+    /** One shard's orders that are not on the page. */
+    private record Rest(Deque<Order> sent, long unsentBelow) {
+        /** It is fixed even for a shard that gave the page nothing, whose newer orders would otherwise come on a later page. */
+        long before() {
+            return sent.isEmpty() ? unsentBelow : sent.getFirst().number() + 1;
         }
-        return part.isEmpty() ? 0 : part.get(0).number() + 1;
     }
 }

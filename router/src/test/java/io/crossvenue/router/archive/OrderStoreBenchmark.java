@@ -1,6 +1,9 @@
 package io.crossvenue.router.archive;
 
 import com.sun.management.ThreadMXBean;
+import io.crossvenue.core.execution.ExecutionQuery;
+import io.crossvenue.core.execution.ExecutionTally;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Side;
@@ -110,8 +113,25 @@ public final class OrderStoreBenchmark {
         time("holding", 20_000, orders, i -> store.holding(key(i).trader(), key(i).contract()));
         time("100 of a trader", 500, orders, i -> store.ofTrader(key(i).trader(), i, 100));
         time("100 for a stream", 500, orders, i -> store.ofTraderAfter(key(i).trader(), Finished.version(i), 100));
+        time("100 of a contract", 50, orders, i -> search(store, "", key(i).contract(), ""));
+        time("100 of a pair", 50, orders, i -> search(store, key(i).trader(), key(i).contract(), ""));
+        time("all with an id", 50, orders, i -> search(store, "", "", key(i).clientOrderId()));
+        time("report on 2,000", 500, orders, i -> {
+            ExecutionTally tally = new ExecutionTally(new ExecutionQuery(ExecutionQuery.By.VENUE, 0, Long.MAX_VALUE));
+            store.after(Finished.version(i), 2_000).forEach(order -> tally.add(order, store::inVersion));
+        });
         time("export of 1,000", 500, orders, i -> store.after(Finished.version(i), 1_000));
         time("a page for a peer", 500, orders, i -> store.ordersPage(Finished.version(i), Long.MAX_VALUE));
+    }
+
+    private static void search(OrderStore store, String trader, String contract, String id) {
+        OrderFilter filter = new OrderFilter(trader, contract, id, "", List.of(), 0, Long.MAX_VALUE);
+        int wanted = 100;
+        for (long before = Long.MAX_VALUE; before > 0 && wanted > 0; ) {
+            FinishedOrders.Found found = store.find(filter, before, 0, wanted).orElseThrow();
+            wanted -= found.orders().size();
+            before = found.restBelow();
+        }
     }
 
     private static void time(String what, int calls, long range, LongConsumer call) {

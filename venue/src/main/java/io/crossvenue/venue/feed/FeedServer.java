@@ -4,7 +4,6 @@ import io.crossvenue.venuefix.feed.Trading;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.agrona.collections.IntHashSet;

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
@@ -10,6 +11,7 @@ import io.crossvenue.core.position.PositionView;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +58,16 @@ public final class CommittedLedger {
 
     long evictedThrough() {
         return ledger.get().evictedThrough();
+    }
+
+    OrderImage image() {
+        return ledger.get().orders().image();
+    }
+
+    /** Orders in memory with numbers below the one given, highest first. An empty owner stands for everyone. */
+    Stream<Order> heldBelow(String owner, long number) {
+        OrderTable orders = ledger.get().orders();
+        return owner.isEmpty() ? orders.below(number) : orders.indexesOf(owner).below(number, false);
     }
 
     OrderIds ids() {

@@ -152,6 +152,10 @@ public final class ReplicaReads {
             lists.get(caller, get);
         } else if (query instanceof Call.Newest newest) {
             lists.newest(caller, newest);
+        } else if (query instanceof Call.Find find) {
+            new FilteredList(committed, this::readArchive, caller, find).searchBelow(find.beforeNumber());
+        } else if (query instanceof Call.TallyExecution tally) {
+            new ExecutionReads(committed, this::readArchive).tally(caller, tally);
         } else if (query instanceof Call.Finished finished) {
             lists.finished(caller, finished);
         } else {

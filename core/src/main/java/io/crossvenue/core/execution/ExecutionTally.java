@@ -1,0 +1,142 @@
+package io.crossvenue.core.execution;
+
+import io.crossvenue.core.execution.ExecutionFigures.Measure;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Saving;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Adds orders up into the report's rows and its total. */
+public final class ExecutionTally {
+    private static final String TOTAL = "";
+
+    private final ExecutionQuery query;
+    private final Map<String, ExecutionFigures> rows = new HashMap<>();
+    private final ExecutionFigures total = new ExecutionFigures();
+
+    public ExecutionTally(ExecutionQuery query) {
+        this.query = query;
+    }
+
+    public ExecutionFigures total() {
+        return total;
+    }
+
+    public Map<String, ExecutionFigures> rows() {
+        return rows;
+    }
+
+    /** Show it an open order once, and a final one in each of its versions. It takes out the version that a corrected one replaces. */
+    public void add(Order order, LongFunction<@Nullable Order> byVersion) {
+        if (order.createdAtMicros() >= query.fromMicros() && order.createdAtMicros() < query.toMicros()) {
+            count(order, 1);
+            Order replaced = order.supersedes() == 0 ? null : byVersion.apply(order.supersedes());
+            if (replaced != null) {
+                count(replaced, -1);
+            }
+        }
+    }
+
+    public void add(Map<String, ExecutionFigures.Packed> packed) {
+        packed.forEach((name, figures) -> (name.equals(TOTAL) ? total : row(name)).add(figures));
+    }
+
+    /** Nothing may be added afterwards. */
+    public Map<String, ExecutionFigures.Packed> packed() {
+        Map<String, ExecutionFigures.Packed> packed = new HashMap<>(Map.of(TOTAL, total.packed()));
+        rows.forEach((name, figures) -> packed.put(name, figures.packed()));
+        return packed;
+    }
+
+    private void count(Order order, int times) {
+        Saving saving = order.saving();
+        countWhole(total, order, saving, times);
+        switch (query.by()) {
+            case TRADER -> countWhole(row(order.key().trader()), order, saving, times);
+            case CONTRACT -> countWhole(row(order.key().contract()), order, saving, times);
+            case VENUE -> {
+                Set<String> used = new HashSet<>();
+                for (Child child : order.children()) {
+                    if (child.state() != ChildState.ABANDONED) {
+                        used.add(child.venue());
+                        row(child.venue())
+                                .add(Measure.ASKED, times * child.intent().size());
+                    }
+                }
+                used.forEach(venue -> countOrder(row(venue), order, times));
+                countParts(this::row, order, saving, times);
+            }
+        }
+    }
+
+    private static void countWhole(ExecutionFigures row, Order order, Saving saving, int times) {
+        countOrder(row, order, times);
+        row.add(Measure.ASKED, times * order.terms().size());
+        countParts(venue -> row, order, saving, times);
+    }
+
+    private static void countOrder(ExecutionFigures row, Order order, int times) {
+        row.add(Measure.ORDERS, times);
+        if (order.isFinal() && order.terms().immediate()) {
+            row.done(order.ended().atMicros() - order.createdAtMicros(), times);
+        }
+    }
+
+    private static void countParts(Function<String, ExecutionFigures> ofVenue, Order order, Saving saving, int times) {
+        if (saving.size() > 0) {
+            ExecutionFigures row = ofVenue.apply(order.arrival().bestVenue());
+            row.add(Measure.COMPARED, times * saving.size());
+            row.add(Measure.SAVING_MICROS, times * saving.micros());
+        }
+        for (Child child : order.children()) {
+            if (child.state() != ChildState.ABANDONED) {
+                countChild(ofVenue.apply(child.venue()), child, times);
+            }
+        }
+        order.netFills().forEach(fill -> countFill(ofVenue.apply(fill.venue()), order, fill, times));
+    }
+
+    private static void countChild(ExecutionFigures row, Child child, int times) {
+        row.add(Measure.CHILDREN, times);
+        if (child.state() == ChildState.REJECTED) {
+            row.add(Measure.REJECTS, times);
+        } else if (child.state() == ChildState.LOST) {
+            row.add(Measure.LOST, times);
+        } else if (child.state() == ChildState.CANCELLED
+                && !child.intent().resting()
+                && child.filled() < child.intent().size()) {
+            row.add(Measure.MISSES, times);
+        }
+        long heardMicros = child.acknowledgedAtMicros() == 0 ? child.endedAtMicros() : child.acknowledgedAtMicros();
+        if (heardMicros != 0) {
+            row.answered(heardMicros - child.createdAtMicros(), times);
+        }
+    }
+
+    private static void countFill(ExecutionFigures row, Order order, Fill fill, int times) {
+        row.add(Measure.FILLED, times * fill.size());
+        row.add(Measure.FEES_MICROS, times * fill.feeMicros());
+        Child child = order.child(fill.childId());
+        if (child != null
+                && !child.intent().resting()
+                && !order.arrival().seen().isEmpty()) {
+            long atBestMicros = Sizes.totalMicros(order.arrival().seen().get(0).netMicros(), fill.size());
+            long dearerMicros = order.terms().side().cost(Sizes.valueMicros(fill.price(), fill.size()) - atBestMicros);
+            row.add(Measure.TAKEN, times * fill.size());
+            row.add(Measure.SLIPPAGE_MICROS, times * (dearerMicros + fill.feeMicros()));
+        }
+    }
+
+    private ExecutionFigures row(String name) {
+        return rows.computeIfAbsent(name, first -> new ExecutionFigures());
+    }
+}
