@@ -11,7 +11,6 @@ import java.util.List;
 
 /** Takes each FIX request through the message limits to the part of the venue that answers it. */
 final class RequestPath {
-    private final Context context;
     private final OrderGateway gateway;
     private final Engine engine;
     private final StatusStore statuses;
@@ -19,7 +18,6 @@ final class RequestPath {
     private final MessageLimits limits;
 
     RequestPath(Context context, OrderGateway gateway, Engine engine, StatusStore statuses, ReplyPath replies) {
-        this.context = context;
         this.gateway = gateway;
         this.engine = engine;
         this.statuses = statuses;
