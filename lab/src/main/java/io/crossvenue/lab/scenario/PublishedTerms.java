@@ -16,7 +16,7 @@ public final class PublishedTerms {
 
     private PublishedTerms() {}
 
-    /** @param keyFile where the desk's key is, if the venue's protocol needs one */
+    /** The file has the key of the desk, if the protocol needs one. */
     public static VenueEntry of(VenueConfig config, Path keyFile) {
         VenueSettings venue = config.venue();
         boolean kalshi = venue.protocol() == VenueSettings.Protocol.KALSHI;

@@ -58,7 +58,7 @@ public final class EngineDoor {
         }
     }
 
-    /** @param admitted whether it is within the message limit */
+    /** Takes a new child. It is {@code admitted} if it is within the message limit. */
     public void arrive(VenueChild child, boolean admitted, Sender sender) {
         if (!admitted) {
             sender.hear(List.of(engine.reject(child, Reason.RATE_LIMIT)));
