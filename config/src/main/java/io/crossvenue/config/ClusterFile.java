@@ -65,7 +65,9 @@ record ClusterFile(
 
         Refusal.require(!Values.required("venues", venues).isEmpty(), "venues is empty");
         venues.forEach((name, venue) -> under("venues." + name, () -> venue.terms(name)));
-        contracts = Objects.requireNonNullElse(contracts, List.of());
+        int sessions = shards;
+venues.forEach((name, venue) -> under("venues." + name, () -> venue.requireSessions(sessions, routers.size())));
+contracts = Objects.requireNonNullElse(contracts, List.of());
         traders = Objects.requireNonNullElse(traders, List.of());
         Values.distinct("contracts", contracts.stream().map(ContractEntry::name));
         Values.distinct("traders", traders.stream().map(TraderEntry::name));

@@ -90,6 +90,14 @@ class RouterConfigTest {
     }
 
     @Test
+void aClusterThatNeedsMoreSessionsThanAVenueGivesIsRefused() throws IOException {
+assertThatThrownBy(() -> read(LOCAL.replace("finality:", "sessions: 1\n    finality:"))).hasMessageContainingAll("venues.alder", "each of the 2 shards", "'shards: 1'");
+assertThatThrownBy(() -> read(LOCAL.replace("finality:", "feedSessions: 2\n    finality:"))).hasMessageContainingAll("venues.alder", "each of the 3 routers");
+
+assertThat(read(LOCAL.replace("finality:", "sessions: 2\n    feedSessions: 3\n    finality:")).venues()).hasSize(1);
+}
+
+@Test
     void onlyARouterReadsAVenuesPasswordAndNeverShowsIt() throws IOException {
         RouterConfig config = read(LOCAL.replace("finality:", "passwordFile: alder.password\n    finality:"));
         assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("alder.password does not exist");

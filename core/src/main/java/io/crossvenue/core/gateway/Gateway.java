@@ -331,6 +331,9 @@ public final class Gateway {
         return poller.scheduler.messagesPerSec();
     }
 
+/** One for each of the venue's limits, in the same order on every shard. */
+public List<LimitShare> limitShares() { return poller.scheduler.shares(); }
+
     /** For a child proposed now. */
     public String fence(String symbol, boolean rests) {
         return Objects.requireNonNull(poller.session()).fence(symbol, rests);

@@ -1,5 +1,6 @@
 package io.crossvenue.core.gateway;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Time;
 
 /**
@@ -46,11 +47,14 @@ final class LearnedLimit {
             sentLastSecond = sentThisSecond;
             sentThisSecond = 0;
         }
-        long steps = (nowNs - changedNs) / STEP_NS;
+        growBack(nowNs);
+return bucket.has(keptShare, nowNs);
+}
+
+private void growBack(long nowNs) {
+long steps = (nowNs - changedNs) / STEP_NS;
         if (lowered() && steps > 0) {
-            change(perSec * StrictMath.pow(STEP_GROWTH, (double) steps), nowNs);
-        }
-        return bucket.has(keptShare, nowNs);
+            change(perSec * StrictMath.pow(STEP_GROWTH, (double) steps), nowNs); }
     }
 
     void take(double cost) {
@@ -58,7 +62,10 @@ final class LearnedLimit {
         bucket.take(cost);
     }
 
-    double perSec() {
+    /** Null while the venue's refusals have lowered the rate. */
+@Nullable TokenBucket bucketAtFullRate(long nowNs) { growBack(nowNs); return lowered() ? null : bucket; }
+
+double perSec() {
         return perSec;
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.core.gateway;
 
+import java.util.List;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.venue.MessageCosts;
@@ -61,7 +62,8 @@ final class MessageScheduler {
     private static final int UNWRITTEN_MAX = 4_000;
 
     private final Time time;
-    private final VenueHealth health;
+    private final int shards;
+private final VenueHealth health;
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final QuerySender sendQuery;
@@ -112,7 +114,8 @@ final class MessageScheduler {
             Runnable queriesBackedUp) {
         this.queriesBackedUp = queriesBackedUp;
         this.time = time;
-        this.health = health;
+        this.shards = shards;
+this.health = health;
         turnStartNs = time.nowNs();
         trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
         this.sendCancel = sendCancel;
@@ -137,22 +140,29 @@ final class MessageScheduler {
         return nothingAhead() && unwritten < UNWRITTEN_MAX && messages.has(KEPT_FROM_CHILDREN, time.nowNs());
     }
 
-    /** Whether waiting children get their messages at the configured rate. */
+    /** Of the messages, and of the queries. */
+List<LimitShare> shares() {
+long now = time.nowNs();
+boolean asking = !urgent.isEmpty() || !sideQueries.isEmpty() || (!stuck.isEmpty() && stuckQueries.has(0, now)) || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
+return List.of(new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now), new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now)); }
+
+/** What this shard can count on when it is the only one that is pressed. */
+double queriesPerSec() { return shards * queries.perSec(); }
+
+/** Whether waiting children get their messages at the configured rate. */
     boolean steady() {
         return nothingAhead() && !messages.lowered();
     }
 
     private boolean nothingAhead() {
-        return cancels.isEmpty() && urgent.size() <= queries.perSec();
+        return cancels.isEmpty() && urgent.size() <= queriesPerSec();
     }
 
     double messagesPerSec() {
         return messages.configuredPerSec;
     }
 
-    double queriesPerSec() {
-        return queries.perSec();
-    }
+    
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {
@@ -305,7 +315,7 @@ final class MessageScheduler {
 
     private void retry() {
         retrying = false;
-        if (urgent.size() + sweeps.size() > queries.perSec()) {
+        if (urgent.size() + sweeps.size() > queriesPerSec()) {
             queriesBackedUp.run();
         }
         pump();
@@ -373,7 +383,7 @@ final class MessageScheduler {
     }
 
     private boolean takeQuery(boolean sweep, double messagesKept, long now) {
-        double unreadMax = Math.min(UNREAD_SEC * queries.perSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
+        double unreadMax = Math.min(UNREAD_SEC * queriesPerSec(), sweep ? SWEEPS_MAX : UNANSWERED_MAX);
         boolean behind = health.silent() || health.queriesUnread() > unreadMax;
         boolean room = roomInTurn(sweep ? SWEEPS_MAX : PER_TURN, now)
                 && (costs.query() == 0 || messages.has(messagesKept, now))

@@ -35,7 +35,20 @@ public final class TokenBucket {
         tokens -= cost;
     }
 
-    void drain(long nowNs) {
+    double level(long nowNs) { fill(nowNs); return tokens / capacity; }
+
+/** Takes up to that share of the capacity, while {@link #has} stays true for the kept share, unless that is negative. Returns how many it took. */
+double withdraw(double share, double keptShare, long nowNs) {
+fill(nowNs);
+double kept = keptShare < 0 ? 0 : 1 + keptShare * (capacity - 1);
+double taken = Math.max(0, Math.min(share * capacity, tokens - kept));
+tokens -= taken;
+return taken;
+}
+
+void deposit(double more, long nowNs) { fill(nowNs); tokens = Math.min(capacity, tokens + more); }
+
+void drain(long nowNs) {
         fill(nowNs);
         tokens = Math.min(tokens, 0);
     }

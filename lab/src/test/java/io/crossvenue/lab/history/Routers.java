@@ -1,5 +1,6 @@
 package io.crossvenue.lab.history;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.adapter.VenueAdapter;
@@ -231,7 +232,14 @@ final class Routers {
     }
 
     /** The desk is not told. */
-    void restartVenueAs(VenueSettings.Finality finality) {
+    /** Restarts the venue with other settings, given as in its file. */
+void restartVenueWith(Map<String, ?> keys) {
+venueHost.kill();
+venueHost = venueHost.machine().start();
+venue = openVenue("alder", venueHost, new ObjectMapper().convertValue(keys, VenueSettings.class));
+}
+
+void restartVenueAs(VenueSettings.Finality finality) {
         venueHost.kill();
         startVenue(finality);
         runFor(2_000);
@@ -244,8 +252,9 @@ final class Routers {
     }
 
     private Venue openVenue(String name, Host host, VenueSettings.Finality finality) {
-        VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null);
-        return new Venue(
+        VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null); return openVenue(name, host, free); }
+
+private Venue openVenue(String name, Host host, VenueSettings terms) { return new Venue(
                 host,
                 new VenueConfig(
                         name,
@@ -260,9 +269,7 @@ final class Routers {
                         null,
                         1,
                         0,
-                        null,
-                        free,
-                        null));
+                        null, terms, null));
     }
 
     /** Alder's record so far. */

@@ -1,5 +1,6 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
@@ -91,7 +92,7 @@ public final class Router {
                 new ClusterClock(control, membership),
                 new RouterLoad(control, settings.batching()),
                 this::revise,
-                this::health);
+                this::health, new LimitExchange(control));
         replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
@@ -111,6 +112,7 @@ public final class Router {
                                     router -> desk.source(shard)));
             if (membership.shards() > 1) {
                 desk.share(replication.peers(), membership.self());
+context.limits().link(replication.peers(), membership.self());
             }
             placement.follow(control, now -> hold(now).forEach(this::start));
         });

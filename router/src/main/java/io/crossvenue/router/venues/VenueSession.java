@@ -33,6 +33,7 @@ public final class VenueSession {
     private final Function<OrderSession.Listener, OrderSession> dial;
     private final Consumer<Runnable> ifStillLeading;
     private final SessionLosses losses;
+private final FailedLogons failures;
     private Logon current;
     private long redialNs;
     private long afterBriefSessionNs;
@@ -44,8 +45,7 @@ public final class VenueSession {
             Gateway gateway,
             SessionPace pace,
             Function<OrderSession.Listener, OrderSession> dial,
-            Consumer<Runnable> ifStillLeading,
-            Consumer<String> alert) {
+            Consumer<Runnable> ifStillLeading, FailedLogons.OtherShards others, Consumer<String> alert) {
         this.time = time;
         this.gateway = gateway;
         this.pace = pace;
@@ -54,6 +54,7 @@ public final class VenueSession {
         this.dial = dial;
         this.ifStillLeading = ifStillLeading;
         losses = new SessionLosses(host, time, alert);
+failures = new FailedLogons(time, others, alert);
         current = new Logon();
     }
 
@@ -74,7 +75,8 @@ public final class VenueSession {
     /** It ignores whatever an adapter says after its own close or ours. */
     private final class Logon implements OrderSession.Listener {
         private final OrderSession session = dial.apply(this);
-        private long loggedOnNs;
+        private final long dialledNs = time.nowNs();
+private long loggedOnNs;
         private boolean ended;
 
         @Override
@@ -82,6 +84,7 @@ public final class VenueSession {
             if (live()) {
                 LOG.info("Logged on to {}", gateway.terms().name());
                 loggedOnNs = time.nowNs();
+failures.end();
                 redialNs = pace.redialLeast().toNanos();
                 gateway.connected(session, venueMicros);
             }
@@ -169,9 +172,8 @@ public final class VenueSession {
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
                 losses.add(why);
-            } else if (redialNs == pace.redialLeast().toNanos()) {
-                LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
-            }
+            } else { if (redialNs == pace.redialLeast().toNanos()) { LOG.warn("Cannot log on to {} ({}); trying again", venue, why); }
+delayNs = Math.max(delayNs, failures.add(why, dialledNs)); }
             // A leader that has been replaced would only throw its successor off the session.
             time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
             redialNs = pace.nextRedialNs(redialNs);

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.stream.IntStream;
+import io.crossvenue.router.limits.LimitSharing;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
@@ -48,6 +50,7 @@ public final class LeaderTerm implements LeaderListener, Time {
     private final int shard;
     private final MajorityClock clock;
     private final EntryTimer entryTimer;
+private final LimitSharing limits;
     private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
 
     /** For each entry that has not committed, the tasks that wait for it. */
@@ -83,7 +86,8 @@ public final class LeaderTerm implements LeaderListener, Time {
         shard = committed.ids().shard();
         clock = context.clock().ofShard(shard);
         entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
-        leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
+        limits = new LimitSharing(context.limits(), this, this::execute, shard, context.settings().membership().shards());
+leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
         reports = new ReportBacklog(
                 loop::nowNs, () -> leader.ahead().history().restart().closed());
         // Not in this turn: a leader that has just stepped down has yet to send its successor the word.
@@ -115,7 +119,8 @@ public final class LeaderTerm implements LeaderListener, Time {
                                     + ". Correct the file: only a new cluster can take another name");
                 }
 
-                sessions.put(
+                limits.add(leader.gateway(name));
+sessions.put(
                         name,
                         new VenueSession(
                                 context.host(),
@@ -123,13 +128,18 @@ public final class LeaderTerm implements LeaderListener, Time {
                                 leader.gateway(name),
                                 venue.adapter().pace(),
                                 context.dialer(loop, shard, venue, terms.logonName(), reports),
-                                this::whenConfirmed,
-                                text -> alert(name, text)));
+                                this::whenConfirmed, task -> ifOthersLoggedOn(name, task), text -> alert(name, text)));
             }
         }
     }
 
-    /** Raises an alert that begins with the venue's name. */
+    private void ifOthersLoggedOn(String venue, Runnable task) {
+IntStream.range(0, context.settings().membership().shards()).filter(other -> other != shard).forEach(other -> context.health().ask(other, (health, desk) -> {
+if (health != null && health.venues().stream().anyMatch(each -> each.name().equals(venue) && each.loggedOn())) { execute(task); }
+}));
+}
+
+/** Raises an alert that begins with the venue's name. */
     public void alert(String venue, String text) {
         leader.propose(new ShardCommand.Alert(venue, venue + " " + text));
     }
@@ -228,6 +238,7 @@ public final class LeaderTerm implements LeaderListener, Time {
         over = true;
         stopAlerting.run();
         leader.close();
+limits.close();
         sessions.values().forEach(VenueSession::close);
     }
 

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
+import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
@@ -43,8 +44,7 @@ public record RouterContext(
         ClusterClock clock,
         RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
-        Health health,
-        AtomicBoolean venuesCut,
+        Health health, LimitExchange limits, AtomicBoolean venuesCut,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
@@ -54,7 +54,7 @@ public record RouterContext(
             ClusterClock clock,
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
-            Health health) {
+            Health health, LimitExchange limits) {
         this(
                 host,
                 settings,
@@ -62,8 +62,7 @@ public record RouterContext(
                 clock,
                 load,
                 reviser,
-                health,
-                new AtomicBoolean(),
+                health, limits, new AtomicBoolean(),
                 new AdapterFaults(host),
                 settings.venues().stream()
                         .collect(Collectors.toMap(

@@ -1,0 +1,119 @@
+package io.crossvenue.router.limits;
+
+import java.util.ArrayList;
+import java.util.TreeMap;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.LimitShare;
+import java.util.concurrent.Executor;
+import java.util.HashMap;
+import java.util.List;
+import java.util.stream.IntStream;
+import io.crossvenue.core.gateway.Gateway;
+import java.util.function.Consumer;
+import java.util.function.BiConsumer;
+import java.util.Map;
+/**
+ * Keeps one leader's {@link LimitShare}s level with the other shards'. A shard that spends more than it earns sinks below
+ * the others, and they make up the difference. So the shares together behave as one bucket would.
+ */
+public final class LimitSharing {
+    private static final long ASK_EVERY_NS = 10 * Time.MILLIS;
+
+    /** A shard with more than this left asks for nothing, so a desk that is far from its limits sends nothing. */
+    private static final double ASK_BELOW = 0.8;
+
+    /** A later answer is dropped, since the venue's bucket may have overflowed while those messages were on their way. */
+    private static final long ANSWER_WITHIN_NS = 250 * Time.MILLIS;
+
+    /** With more shards than this, they are asked in turns. */
+    private static final int ASKED_MAX = 8;
+
+    private final LimitExchange exchange;
+    private final Time time;
+    private final Executor term;
+    private final int shard;
+    private final int shards;
+    private final List<Gateway> gateways = new ArrayList<>();
+
+    /** By shard, when it was asked, until it answers. Asking again sooner would have it give twice for one need. */
+    private final Map<Integer, Long> unanswered = new HashMap<>();
+
+    private int lastAsked;
+
+    /** @param term runs a task on the shard's thread, unless the leader's term has ended */
+    public LimitSharing(LimitExchange exchange, Time time, Executor term, int shard, int shards) {
+        this.exchange = exchange;
+        this.time = time;
+        this.term = term;
+        this.shard = shard;
+        this.shards = shards;
+        lastAsked = shard;
+    }
+
+    public void add(Gateway gateway) {
+        gateways.add(gateway);
+        if (gateways.size() == 1 && shards > 1) {
+            exchange.join(shard, this);
+            time.after(ASK_EVERY_NS, this::ask);
+        }
+    }
+
+    public void close() {
+        exchange.leave(shard, this);
+    }
+
+    /** Any thread may call it. */
+    void hear(LimitMessage message, Consumer<LimitMessage> reply) {
+        term.execute(() -> {
+            if (message instanceof LimitMessage.Wanted wanted) {
+                reply.accept(spare(wanted));
+            } else if (message instanceof LimitMessage.Spared spared) {
+                take(spared);
+            }
+        });
+    }
+
+    private void ask() {
+        time.after(ASK_EVERY_NS, this::ask);
+        Map<String, Double> levels = new TreeMap<>();
+        eachShare((name, share) -> levels.put(name, share.level()));
+        levels.values().removeIf(level -> level >= ASK_BELOW);
+        if (levels.isEmpty()) {
+            return;
+        }
+        long nowNs = time.nowNs();
+        unanswered.values().removeIf(askedNs -> nowNs - askedNs > ANSWER_WITHIN_NS);
+        List<Integer> asked = IntStream.rangeClosed(lastAsked + 1, lastAsked + shards)
+                .mapToObj(other -> other % shards)
+                .filter(other -> other != shard && !unanswered.containsKey(other))
+                .limit(ASKED_MAX)
+                .toList();
+        if (!asked.isEmpty()) {
+            asked.forEach(other -> unanswered.put(other, nowNs));
+            lastAsked = asked.get(asked.size() - 1);
+            exchange.ask(new LimitMessage.Wanted(shard, asked, nowNs, levels));
+        }
+    }
+
+    private LimitMessage spare(LimitMessage.Wanted wanted) {
+        Map<String, Double> messages = new TreeMap<>();
+        eachShare((name, share) -> messages.put(name, share.give(wanted.levels().getOrDefault(name, 1.0), Math.min(shards, ASKED_MAX + 1))));
+        messages.values().removeIf(given -> given == 0);
+        return new LimitMessage.Spared(shard, List.of(wanted.from()), wanted.askedNs(), messages);
+    }
+
+    private void take(LimitMessage.Spared spared) {
+        if (unanswered.remove(spared.from(), spared.askedNs()) && time.nowNs() - spared.askedNs() <= ANSWER_WITHIN_NS) {
+            eachShare((name, share) -> share.receive(spared.messages().getOrDefault(name, 0.0)));
+        }
+    }
+
+    private void eachShare(BiConsumer<String, LimitShare> action) {
+        for (Gateway gateway : gateways) {
+            List<LimitShare> shares = gateway.limitShares();
+            for (int i = 0; i < shares.size(); i++) {
+                action.accept(gateway.terms().name() + "/" + i, shares.get(i));
+            }
+        }
+    }
+}
