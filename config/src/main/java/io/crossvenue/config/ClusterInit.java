@@ -92,7 +92,7 @@ public final class ClusterInit {
             }
             for (int id = 0; id < config.routers().size(); id++) {
                 betweenWrites.run();
-                Replication.create(disk, dataDir(id), result.identity(), config.membership(id));
+                Replication.create(disk, dataDir(id), result.identity(), config.membership(id), config.zones());
                 betweenWrites.run();
                 write(FirstDesk.fileIn(dataDir(id)), desk, true);
                 if (out != null) {

@@ -80,7 +80,10 @@ public final class RouterConfig {
         }
     }
 
-    public Path dataDir(int id) {
+    /** By router. It is empty for one that names no zone. */
+public List<String> zones() { return routers().stream().map(router -> Objects.requireNonNullElse(router.zone(), "")).toList(); }
+
+public Path dataDir(int id) {
         return resolve(routers().get(id).dataDir());
     }
 

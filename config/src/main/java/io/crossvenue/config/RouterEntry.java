@@ -1,5 +1,6 @@
 package io.crossvenue.config;
 
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
 import java.util.List;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param names other host names or addresses by which traders reach it, for its certificate
  * @param certificate the desk's own certificate for HTTP and FIX, with its {@code key}, instead of the cluster's
  * @param added whether it came after the cluster was made
+ * @param zone a name for the routers that may fail together
  */
 public record RouterEntry(
         Address peer,
@@ -22,7 +24,7 @@ public record RouterEntry(
         List<String> names,
         @Nullable String certificate,
         @Nullable String key,
-        boolean added) {
+        boolean added, @Nullable String zone) {
     public RouterEntry {
         Values.required("peer", peer);
         Values.required("http", http);
@@ -33,7 +35,8 @@ public record RouterEntry(
         Refusal.require(!http.equals(peer), "http needs a port of its own");
         Refusal.require(fix.port() == 0 || !(fix.equals(peer) || fix.equals(http)), "fix needs a port of its own");
         Refusal.require((certificate == null) == (key == null), "certificate and key go together");
-        names = Objects.requireNonNullElse(names, List.of());
+        Refusal.require(zone == null || Zones.isName(zone), Zones.NAME_RULE);
+names = Objects.requireNonNullElse(names, List.of());
     }
 
     /** Every name that its certificate must carry. */

@@ -175,7 +175,7 @@ assertThat(read(LOCAL.replace("finality:", "sessions: 2\n    feedSessions: 3\n  
     void aFileWrittenByCodeReadsBack() {
         Address any = new Address("127.0.0.1", 0);
         RouterEntry router = new RouterEntry(
-                new Address("127.0.0.1", 7100), new Address("127.0.0.1", 8100), any, "r0", null, null, null, false);
+                new Address("127.0.0.1", 7100), new Address("127.0.0.1", 8100), any, "r0", null, null, null, false, null);
         Map<String, Object> venue = Map.of("orders", any, "feed", any, "finality", "none", "fee", Map.of());
 
         RouterConfig config = RouterConfig.write(

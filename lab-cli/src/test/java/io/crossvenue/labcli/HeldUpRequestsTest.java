@@ -92,7 +92,7 @@ class HeldUpRequestsTest {
 
     /** A quote writes nothing, a pull only cancels, and the rest are for fault drills, in which routers are paused on purpose. */
     private static final List<String> UNDATED =
-            List.of("quoteOrder", "pullChildren", "isolate", "cutLink", "isolateFromVenues", "skewClock");
+            List.of("quoteOrder", "pullChildren", "isolate", "cutLink", "isolateFromVenues", "skewClock", "slowDown");
 
     private static final Map<String, String> ROUTES = new TreeMap<>();
     private static final Map<String, String> NAMES = new TreeMap<>();

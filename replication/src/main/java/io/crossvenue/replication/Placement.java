@@ -18,8 +18,13 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
      * A router.
      *
      * @param url where traders reach it; empty for one that the cluster was made with
+     * @param zone names the routers that may fail together; empty if it is not known
      */
-    public record Member(Address peer, String url, boolean retired) {}
+public record Member(Address peer, String url, boolean retired, String zone) {
+public Member(Address peer, String url, boolean retired) { this(peer, url, retired, ""); }
+
+public Member in(String newZone) { return new Member(peer, url, retired, newZone); }
+}
 
     public Placement(long version, List<Member> routers, List<ShardPlacement> shards) {
         this(Lineage.of(version), routers, shards);

@@ -1,5 +1,6 @@
 package io.crossvenue.virtual;
 
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
@@ -28,7 +29,8 @@ final class Endpoint implements Connection {
     private @Nullable Handler handler;
     private ByteBuffer gathered = ByteBuffer.allocate(0);
     private long unreadBytes;
-    private long lastArrivalNs;
+    private long lastDispatchNs;
+private long lastArrivalNs;
     private long retryNs;
     private boolean readingPaused;
     private boolean closed;
@@ -150,7 +152,9 @@ final class Endpoint implements Connection {
     }
 
     private void dispatch(@Nullable ByteBuffer bytes) {
-        lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs());
+        long pathNs = process.machine().qualityTo.getOrDefault(peer.process.machine(), LinkQuality.PERFECT).drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
+lastDispatchNs = world.nowNs();
+lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs() + pathNs);
         Piece piece = new Piece(lastArrivalNs, bytes);
         travelling.add(piece);
         unreadBytes += piece.size();

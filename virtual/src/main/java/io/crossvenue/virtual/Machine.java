@@ -1,5 +1,8 @@
 package io.crossvenue.virtual;
 
+import io.crossvenue.platform.LinkQuality;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -8,7 +11,9 @@ public final class Machine {
     /** A machine appears once for each cut in force. */
     final List<Machine> cutsTo = new ArrayList<>();
 
-    private final World world;
+    final Map<Machine, LinkQuality> qualityTo = new HashMap<>();
+
+private final World world;
     private final String name;
     private final Storage disk;
     private final Storage memory;
@@ -64,7 +69,10 @@ public final class Machine {
         disk.cutPower();
     }
 
-    /** Whether neither way between the two is cut. */
+    /** Adds to the world's usual delay between the two, each way. It replaces what was set before. */
+public void setQualityTo(Machine other, LinkQuality quality) { qualityTo.put(other, quality); other.qualityTo.put(this, quality); }
+
+/** Whether neither way between the two is cut. */
     public boolean linkedTo(Machine other) {
         return !cutsTo.contains(other) && !other.cutsTo.contains(this);
     }

@@ -1,5 +1,9 @@
 package io.crossvenue.api.http;
 
+import java.util.HashMap;
+import java.util.Map;
+import java.util.List;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
@@ -18,7 +22,8 @@ import org.slf4j.LoggerFactory;
 /** Watching the cluster, and acting on this one router. */
 final class ClusterCalls {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterCalls.class);
-    private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
+    private static final long SLOW_MICROS_MAX = TimeUnit.MINUTES.toMicros(1);
+private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
 
     private final ApiThread apiThread;
     private final LocalRouter local;
@@ -42,7 +47,8 @@ final class ClusterCalls {
                                     reports.unreachable().entrySet(),
                                     (one, shard) ->
                                             one.number("shard", shard.getKey()).text("detail", shard.getValue()));
-                    if (!reports.heard().isEmpty()) {
+                    out.list("zoneWarnings", front.knowsKeys() ? local.zoneWarnings() : List.<String>of(), (one, warning) -> one.text("detail", warning));
+if (!reports.heard().isEmpty()) {
                         DeskJson.kills(out, front.desk().kills());
                     }
                 }));
@@ -109,7 +115,20 @@ final class ClusterCalls {
         return HttpAnswer.empty(204).now();
     }
 
-    private int router(JsonFields body) {
+    CompletableFuture<HttpAnswer> slow(HttpCall call) {
+LocalRouter.FaultHooks hooks = hooks();
+JsonFields body = call.body("links", "syncMicros");
+LinkQuality venues = LinkQuality.PERFECT;
+Map<Integer, LinkQuality> routers = new HashMap<>();
+for (JsonFields link : body.objects("links", List.of("router", "delayMicros", "lostPerMillion"))) {
+LinkQuality quality = new LinkQuality(1_000 * link.whole("delayMicros", 0, SLOW_MICROS_MAX), (double) link.whole("lostPerMillion", 0, 1_000_000) / 1e6);
+if (link.has("router")) { routers.put(router(link), quality); } else { venues = quality; }
+}
+hooks.slow(venues, routers, 1_000 * body.whole("syncMicros", 0, SLOW_MICROS_MAX));
+return HttpAnswer.empty(204).now();
+}
+
+private int router(JsonFields body) {
         int id = body.count("router");
         Refusal.require(local.urls().containsKey(id), "router must be the id of one of this cluster's routers");
         return id;

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.core.venue.Guarantees;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.Placement;
@@ -49,7 +50,10 @@ public interface LocalRouter {
     /** See {@link PlacementKeeper#change}. */
     CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command);
 
-    /** Whether that router runs, as far as this one can tell. Any thread may call it. */
+    /** What an operator should know of how the replicas are spread over zones. */
+List<String> zoneWarnings();
+
+/** Whether that router runs, as far as this one can tell. Any thread may call it. */
     boolean hears(int router);
 
     void handOver();
@@ -76,5 +80,7 @@ public interface LocalRouter {
         void isolateFromVenues(boolean on);
 
         void skewClock(long millis);
+
+void slow(LinkQuality venues, Map<Integer, LinkQuality> routers, long syncNs);
     }
 }

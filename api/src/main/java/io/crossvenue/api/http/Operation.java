@@ -25,7 +25,7 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
 
     /** With no leader, health tells only what needs no key. The fault hooks are for drills, and must undo their own faults. */
     private static final Set<String> FOR_OUTAGES =
-            Set.of("getHealth", "isolate", "cutLink", "isolateFromVenues", "skewClock");
+            Set.of("getHealth", "isolate", "cutLink", "isolateFromVenues", "skewClock", "slowDown");
 
     /** Whether the router must first make sure that it has not missed the key's revocation. */
     boolean confirmsKey() {

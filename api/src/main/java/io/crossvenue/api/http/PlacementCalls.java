@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.JsonOut;
@@ -39,7 +40,7 @@ final class PlacementCalls {
     }
 
     CompletableFuture<HttpAnswer> change(HttpCall call) {
-        UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas"));
+        UnaryOperator<Placement> command = command(call.body("add", "move", "retire", "replicas", "zones"));
         LOG.info("Operator {} asks for a change to the placement", call.trader().name());
         return local.changePlacement(unlessOvertaken(call.timing(), command))
                 .handleAsync(
@@ -78,11 +79,11 @@ final class PlacementCalls {
 
     private UnaryOperator<Placement> command(JsonFields body) {
         Refusal.require(
-                Stream.of("add", "move", "retire", "replicas").filter(body::has).count() == 1,
-                "give one of add, move, retire and replicas");
+                Stream.of("add", "move", "retire", "replicas", "zones").filter(body::has).count() == 1,
+                "give one of add, move, retire, replicas and zones");
         if (body.has("add")) {
             SortedMap<Integer, Placement.Member> added = new TreeMap<>();
-            body.objects("add", List.of("id", "peer", "http"))
+            body.objects("add", List.of("id", "peer", "http", "zone"))
                     .forEach(each -> added.put(each.count("id"), member(each)));
             return placement -> PlacementPlanner.add(placement, added, local::hears);
         } else if (body.has("move")) {
@@ -94,7 +95,9 @@ final class PlacementCalls {
         } else if (body.has("retire")) {
             int router = body.count("retire");
             return placement -> PlacementPlanner.retire(placement, router);
-        }
+        } else if (body.has("zones")) {
+List<String> zones = body.objects("zones", List.of("zone")).stream().map(PlacementCalls::zone).toList();
+return placement -> PlacementPlanner.setZones(placement, zones, local::hears); }
         int replicas = body.count("replicas");
         return placement -> PlacementPlanner.setReplicas(placement, replicas);
     }
@@ -105,13 +108,18 @@ final class PlacementCalls {
         Refusal.require(
                 router.text("http").matches("https?://" + hostAndPort), "http must be a URL such as https://host:port");
         try {
-            return new Placement.Member(Address.parse(router.text("peer")), router.text("http"), false);
+            return new Placement.Member(Address.parse(router.text("peer")), router.text("http"), false, zone(router));
         } catch (IllegalArgumentException e) {
             throw new Refusal(Refusal.Kind.INVALID, "peer: " + e.getMessage());
         }
     }
 
-    private void write(JsonOut out, Progress progress) {
+    private static String zone(JsonFields router) {
+Refusal.require(!router.has("zone") || Zones.isName(router.text("zone")), Zones.NAME_RULE);
+return router.has("zone") ? router.text("zone") : "";
+}
+
+private void write(JsonOut out, Progress progress) {
         Placement placement = progress.placement();
         out.number("version", placement.version())
                 .flag("moving", placement.isMoving())
@@ -119,7 +127,7 @@ final class PlacementCalls {
                         "routers",
                         numbers(placement.routers().size()),
                         (one, id) -> one.number("id", id)
-                                .flag("retired", placement.routers().get(id).retired())
+                                .textIfAny("zone", placement.routers().get(id).zone()).flag("retired", placement.routers().get(id).retired())
                                 .numbers(
                                         "shards",
                                         numbers(placement.shards().size()).stream()

@@ -254,7 +254,8 @@ final class Routes {
         operator(PUT, "/faults/isolate", "isolate", cluster::isolate);
         operator(PUT, "/faults/cut", "cutLink", cluster::cutLink);
         operator(PUT, "/faults/venue-isolate", "isolateFromVenues", cluster::isolateFromVenues);
-        operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
+        operator(PUT, "/faults/slow", "slowDown", cluster::slow);
+operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
     }
 
     private void open(StaticFiles files) {

@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.replication.placement.Zones;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
@@ -181,7 +182,9 @@ final class TestServer implements LocalRouter, AutoCloseable {
         return placement();
     }
 
-    @Override
+    @Override public List<String> zoneWarnings() { return Zones.warnings(placement); }
+
+@Override
     public boolean hears(int router) {
         return true;
     }

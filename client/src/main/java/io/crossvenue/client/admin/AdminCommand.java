@@ -45,7 +45,7 @@ import picocli.CommandLine.Command;
             PlacementCommands.Add.class,
             PlacementCommands.Move.class,
             PlacementCommands.Retire.class,
-            PlacementCommands.Replicas.class,
+            PlacementCommands.Replicas.class, PlacementCommands.SetZones.class,
             ClusterCommands.HandOver.class,
             ClusterCommands.Vouch.class,
             ClusterCommands.Waive.class,

@@ -29,7 +29,7 @@ final class ClusterCommands {
                                     "Orders wait for these venues to list their children, or for 'admin waive'",
                                     shardsWith(health, "uncheckedVenues"),
                                     "shard venues=uncheckedVenues")
-                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
+                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail").section("Zones", health.path("zoneWarnings"), "detail")
                             .section(
                                     "Replicas",
                                     health.path("replicas"),

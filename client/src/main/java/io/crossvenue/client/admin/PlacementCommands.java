@@ -61,14 +61,25 @@ final class PlacementCommands {
         void done() {}
     }
 
-    @Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.")
-    static final class Add extends Change {
+    /** A change that takes what it needs from the cluster's file. */
+abstract static class FromFile extends Change {
         @Option(
                 names = "--config",
                 required = true,
                 paramLabel = "F",
-                description = "The cluster's file, which lists them.")
-        Path file = Path.of("");
+                description = "The cluster's file, which lists the routers.")
+        Path file = Path.of(""); }
+
+@Command(name = "zones", description = "Take the routers' zones from the file, and spread each shard over them.")
+static final class SetZones extends FromFile {
+@Override ObjectNode request() {
+ObjectNode request = body();
+ArrayNode zones = request.putArray("zones");
+RouterConfig.read(file).routers().forEach(router -> zones.addObject().put("zone", router.zone()).removeNulls());
+return request;
+} }
+
+@Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.") static final class Add extends FromFile {
 
         @Parameters(paramLabel = "ROUTER", arity = "1..*", description = "Their ids.")
         List<Integer> routers = List.of();
@@ -81,7 +92,7 @@ final class PlacementCommands {
             routers.forEach(id -> added.addObject()
                     .put("id", id)
                     .put("peer", config.peerOfAdded(id))
-                    .put("http", config.httpUrl(id)));
+                    .put("http", config.httpUrl(id)).put("zone", config.routers().get(id).zone()).removeNulls());
             return request;
         }
     }
@@ -135,6 +146,6 @@ final class PlacementCommands {
 
     private static void tables(Printer out, JsonNode placement) {
         out.table(placement.path("shards"), "shard routers goal firstChoice waitingFor")
-                .section("Routers", placement.path("routers"), "router=id shards retired");
+                .section("Routers", placement.path("routers"), "router=id zone? shards retired");
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.scenario;
 
+import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
@@ -177,18 +178,33 @@ public record Scenario(
      *
      * @param replicas how many hold each shard, if the scenario says
      * @param tls whether their links to traders and to each other are inside TLS, on real processes
+     * @param zones how many the routers are in, or 0 if they name none
+     * @param zoneDelayMs one way, between routers of different zones
      */
-    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls, int spares) {
+    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls, int spares, int zones, double zoneDelayMs) {
         public Cluster {
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);
             Bounds.within("spares", spares, 0, routers - 1);
+Bounds.within("zones", zones, 0, routers - spares);
+Bounds.within("zoneDelayMs", zoneDelayMs, 0, zones > 1 ? 1_000 : 0);
             Bounds.require(
                     replicas == null || (replicas >= 1 && replicas % 2 == 1 && replicas <= routers - spares),
                     "replicas must be odd and at most the " + (routers - spares) + " routers, not " + replicas);
         }
 
-        public int replicasOfEachShard() {
+        /** The first routers are numbered zone by zone, and later ones go to the zones in turn. Empty if there are none. */
+public String zoneOf(int router) {
+return zones == 0 ? "" : "zone-" + (router < founders() ? router * zones / founders() : (router - founders()) % zones);
+}
+
+public List<Integer> routersIn(String zone, int count) {
+return IntStream.range(0, count).filter(router -> zoneOf(router).equals(zone)).boxed().toList();
+}
+
+public double delayMsBetween(int router, int other) { return zoneOf(router).equals(zoneOf(other)) ? 0 : zoneDelayMs; }
+
+public int replicasOfEachShard() {
             if (replicas != null) {
                 return replicas;
             }

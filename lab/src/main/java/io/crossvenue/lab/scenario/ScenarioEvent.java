@@ -63,13 +63,14 @@ public sealed interface ScenarioEvent {
     /**
      * A fault of routers.
      *
-     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, or {@link #ALL};
+     * @param target {@code leader} or {@code follower} of the shard that holds C0, a router's number, a zone, or {@link #ALL};
      *     or else several routers' numbers
      * @param from the other end of the links that a cut takes, written like the target
      * @param forSec absent to last until the time is over
      * @param disk what a killed router finds when it restarts
      * @param reboot whether a killed router also loses its witness, as when its machine restarts
-     * @param ms how far a skewed clock is moved
+     * @param ms how far a skewed clock is moved, or what a slow link adds each way, or a slow disk to each sync
+     * @param loss the share of packets that a slow link loses, each way
      */
     record AtRouters(
             double atSec,
@@ -84,10 +85,10 @@ public sealed interface ScenarioEvent {
             @Nullable Double forSec,
             Disk disk,
             boolean reboot,
-            double ms)
-            implements ScenarioEvent {
+            double ms, double loss) implements ScenarioEvent {
         public static final String LEADER = "leader";
         public static final String FOLLOWER = "follower";
+public static final String ZONE = "zone-";
 
         public AtRouters {
             checkRouters("target", target);
@@ -100,12 +101,15 @@ public sealed interface ScenarioEvent {
             Bounds.within("forSec", forSec, 0, 1e7);
             Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
             Bounds.require(!reboot || fault == Fault.KILL, "reboot is only for kill");
-            Bounds.require(ms == 0 || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew");
-            Bounds.within("ms", ms, -1e11, 1e11);
+            boolean slows = fault == Fault.SLOW_LINKS || fault == Fault.SLOW_DISK;
+Bounds.require(ms == 0 || slows || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew, slowLinks and slowDisk"); Bounds.within("ms", ms, slows ? 0 : -1e11, slows ? 10_000 : 1e11);
+Bounds.require(loss == 0 || fault == Fault.SLOW_LINKS, "loss is only for slowLinks");
+Bounds.within("loss", loss, 0, 1);
+Bounds.require(!slows || ms > 0 || loss > 0, "ms is missing");
             disk = Objects.requireNonNullElse(disk, Disk.KEPT);
         }
 
-        /** The routers that the target means, out of so many. {@code holder} finds the leader or a follower. */
+        /** The routers that the target means, out of so many. {@code holder} finds the leader, a follower or a zone's routers. */
         public List<Integer> routers(int count, Function<String, List<Integer>> holder) {
             return meant(target, count, holder);
         }
@@ -119,13 +123,13 @@ public sealed interface ScenarioEvent {
             return switch (words.get(0)) {
                 case ALL -> IntStream.range(0, count).boxed().toList();
                 case LEADER, FOLLOWER -> holder.apply(words.get(0));
-                default -> words.stream().map(Integer::valueOf).distinct().toList();
+                default -> words.get(0).startsWith(ZONE) ? holder.apply(words.get(0)) : words.stream().map(Integer::valueOf).distinct().toList();
             };
         }
 
         private static void checkRouters(String key, List<String> words) {
             Bounds.present(key, words);
-            String allowed = words.size() == 1 ? "leader|follower|all|[0-9]{1,4}" : "[0-9]{1,4}";
+            String allowed = words.size() == 1 ? "leader|follower|all|(zone-)?[0-9]{1,4}" : "[0-9]{1,4}";
             Bounds.require(
                     !words.isEmpty() && words.stream().allMatch(each -> each != null && each.matches(allowed)),
                     key + " must be leader, follower, all, a router's number or a list of numbers, not "
@@ -191,7 +195,7 @@ public sealed interface ScenarioEvent {
         @JsonProperty("venueIsolate")
         VENUE_ISOLATE,
         @JsonProperty("clockSkew")
-        CLOCK_SKEW
+        CLOCK_SKEW, @JsonProperty("slowLinks") SLOW_LINKS, @JsonProperty("slowDisk") SLOW_DISK
     }
 
     /** A killed router's data folder. {@code OLD} is the folder as it was when the warm-up ended. */

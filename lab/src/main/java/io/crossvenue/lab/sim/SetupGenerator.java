@@ -55,6 +55,7 @@ public final class SetupGenerator {
                 .noneMatch(event -> event instanceof ScenarioEvent.AtRouters || event instanceof ScenarioEvent.Place)) {
             int[] cluster = CLUSTERS[random.nextInt(CLUSTERS.length)];
             sets.add("cluster={routers: " + cluster[0] + ", replicas: " + cluster[1] + ", shards: " + cluster[2] + "}");
+if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) { sets.add("cluster.zones=3"); }
         }
         Faults raised = Faults.NONE;
         for (Fault fault : Fault.OF_MESSAGES) {

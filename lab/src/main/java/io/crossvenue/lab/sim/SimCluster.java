@@ -1,5 +1,8 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.lab.scenario.Slowness;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
@@ -49,6 +52,7 @@ final class SimCluster implements Timetable.Stage {
     private final Setup setup;
     private final InvariantChecker checker;
     private final Membership membership;
+private final Slowness slowness;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
     private Placement placement;
 
@@ -63,13 +67,15 @@ final class SimCluster implements Timetable.Stage {
                 .mapToObj(id -> new Address("router" + id, 1))
                 .toList();
         membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
-        placement = membership.firstPlacement();
+        placement = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
+slowness = new Slowness(shape);
         growth = new Growth(world, this, scenario.seed(), story);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
             routers.add(create(identity, memberAt(id, peers.get(id).host())));
         }
-        routers.forEach(SimRouter::start);
+        setPaths();
+routers.forEach(SimRouter::start);
     }
 
     static Trader trader(String name) {
@@ -114,6 +120,7 @@ final class SimCluster implements Timetable.Stage {
         if (id == routers.size()) {
             SimRouter added = onMachine(memberAt(id, "router" + id));
             routers.add(added);
+setPaths();
             added.start();
         }
         return new Address(routers.get(id).machine().name(), 1);
@@ -157,7 +164,25 @@ final class SimCluster implements Timetable.Stage {
         return () -> world.heal(from, to);
     }
 
-    Runnable isolate(SimRouter router) {
+    String zoneOf(int router) { return setup.scenario().cluster().zoneOf(router); }
+
+private List<String> zones() { return IntStream.range(0, membership.founders()).mapToObj(this::zoneOf).toList(); }
+
+/** Slows the router's paths to the other routers and to the venues. Returns what undoes it. */
+Runnable slowLinks(SimRouter router, double ms, double loss) {
+Runnable undo = slowness.add(routers.indexOf(router), ScenarioEvent.Fault.SLOW_LINKS, ms, loss);
+setPaths();
+return both(undo, this::setPaths);
+}
+
+private void setPaths() {
+for (int id = 0; id < routers.size(); id++) {
+Machine machine = routers.get(id).machine();
+for (Machine venue : venues.machines()) { machine.setQualityTo(venue, slowness.toVenues(id)); }
+for (int other = 0; other < id; other++) { machine.setQualityTo(routers.get(other).machine(), slowness.between(id, other)); }
+} }
+
+Runnable isolate(SimRouter router) {
         return cutFrom(router, routers);
     }
 
@@ -202,7 +227,13 @@ final class SimCluster implements Timetable.Stage {
             case PAUSE -> router.pause();
             case ISOLATE -> isolate(router);
             case VENUE_ISOLATE -> each(venues.machines(), venue -> partition(router.machine(), venue));
-            case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
+            case SLOW_LINKS -> slowLinks(router, fault.ms(), fault.loss());
+case SLOW_DISK -> {
+Storage disk = router.machine().disk();
+disk.setSyncDelay(Delay.micros(Math.round(fault.ms() * 1e3), Math.round(fault.ms() * 1e3)));
+yield () -> disk.setSyncDelay(null);
+}
+case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
         });
     }
 
@@ -230,7 +261,7 @@ final class SimCluster implements Timetable.Stage {
     private SimRouter create(String identity, Membership member) {
         Machine machine = world.machine(member.routers().get(member.self()).host());
         VirtualHost init = machine.start();
-        Replication.create(init.disk(), SimRouter.DATA, identity, member);
+        Replication.create(init.disk(), SimRouter.DATA, identity, member, zones());
         init.kill();
         return onMachine(member);
     }
@@ -268,6 +299,7 @@ final class SimCluster implements Timetable.Stage {
     }
 
     private List<Integer> holderOf(String role) {
+if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) { return setup.scenario().cluster().routersIn(role, routers.size()); }
         int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
         SimRouter leader = leader(shard);
         return replicasOf(shard).stream()

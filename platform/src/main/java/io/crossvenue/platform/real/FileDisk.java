@@ -1,5 +1,7 @@
 package io.crossvenue.platform.real;
 
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.atomic.AtomicLong;
 import io.crossvenue.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,14 +28,17 @@ final class FileDisk implements Disk {
      */
     private static final Set<Object> LOCKED = ConcurrentHashMap.newKeySet();
 
-    @Override
+    /** It is 0 except in a drill. */
+final AtomicLong syncDelayNs = new AtomicLong();
+
+@Override
     public OpenFile open(Path path) {
         createFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         try {
             return new OpenFile(
                     path,
                     FileChannel.open(
-                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), syncDelayNs);
         } catch (IOException e) {
             throw failure("open", path, e);
         }
@@ -172,7 +177,7 @@ final class FileDisk implements Disk {
         return new UncheckedIOException("cannot " + action + " " + path + ": " + cause, cause);
     }
 
-    record OpenFile(Path path, FileChannel channel) implements File {
+    record OpenFile(Path path, FileChannel channel, AtomicLong syncDelayNs) implements File {
         @Override
         public long size() {
             try {
@@ -221,6 +226,7 @@ final class FileDisk implements Disk {
 
         @Override
         public void sync() {
+LockSupport.parkNanos(syncDelayNs.get());
             try {
                 channel.force(false); // fdatasync, which covers a change of size too.
             } catch (IOException e) {

@@ -58,7 +58,7 @@ public final class RealHost implements Host, AutoCloseable {
             new SynchronousQueue<>(),
             new DefaultThreadFactory("resolver", true));
     private final Map<Enum<?>, LongAdder> counts = new ConcurrentHashMap<>();
-    private final Disk disk = new FileDisk();
+    private final FileDisk disk = new FileDisk();
     private volatile long skewMicros;
     private volatile TlsProvider tlsProvider = TlsProvider.JDK;
 
@@ -151,7 +151,10 @@ public final class RealHost implements Host, AutoCloseable {
         return totals;
     }
 
-    /** Sets how far this process's wall clock is from the machine's. Monotonic time is untouched. */
+    /** For drills: makes each sync of a file take so much longer. */
+public void slowSyncs(long delayNs) { disk.syncDelayNs.set(delayNs); }
+
+/** Sets how far this process's wall clock is from the machine's. Monotonic time is untouched. */
     public void skewClock(long millis) {
         skewMicros = TimeUnit.MILLISECONDS.toMicros(millis);
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.replication.node;
 
+import java.util.Optional;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -130,17 +132,25 @@ public final class Replication implements AutoCloseable {
      * @throws IllegalStateException if the folder already holds a router's data
      */
     public static void create(Disk disk, Path dataDir, String identity, Membership membership) {
+create(disk, dataDir, identity, membership, List.of());
+}
+
+/** The same, with the replicas spread over the zones of the routers, which are given by number. */
+public static void create(Disk disk, Path dataDir, String identity, Membership membership, List<String> zones) {
+Optional<Placement> spread = PlacementPlanner.first(membership, zones);
+Placement placement = spread.orElseGet(membership::firstPlacement);
         Identity first = new Identity(identity, 0, List.of());
         try (DataFolder folder = new DataFolder(disk, dataDir, membership)) {
             if (folder.holdsData()) {
                 throw new IllegalStateException(dataDir + " already holds a router's data");
             }
-            IntStream.range(0, membership.shards()).filter(membership::holds).forEach(shard -> {
+            IntStream.range(0, membership.shards()).filter(shard -> placement.replicasOf(shard).contains(membership.self())).forEach(shard -> {
                 LogFormat format = new LogFormat(identity, shard, membership.replicas());
                 new LogFolder(disk, dataDir, shard, format)
                         .install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0);
             });
-            folder.write(first);
+            spread.ifPresent(folder::write);
+folder.write(first);
         }
     }
 

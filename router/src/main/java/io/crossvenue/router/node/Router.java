@@ -1,5 +1,9 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.platform.Address;
+import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.router.venues.SlowNetwork;
+import java.util.stream.Collectors;
 import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -60,7 +64,9 @@ public final class Router {
     private final OrderStore.Factory stores;
     private final Feeds feeds;
     private final CompletableFuture<String> identity = new CompletableFuture<>();
-    private volatile Consumer<Order> finished = order -> {};
+    private volatile LinkQuality toVenues = LinkQuality.PERFECT;
+private volatile Map<Address, LinkQuality> toPeers = Map.of();
+private volatile Consumer<Order> finished = order -> {};
 
     /** On the {@code control} loop, once it is needed. It follows no desk, so its calls wait for none. */
     private @Nullable ClusterFront ownFront;
@@ -73,7 +79,7 @@ public final class Router {
         Membership membership = settings.membership();
         replication = new Replication(
                 host,
-                host.network(settings.peerTls()),
+                new SlowNetwork(host.network(settings.peerTls()), host, peer -> toPeers.getOrDefault(peer, LinkQuality.PERFECT)),
                 membership,
                 settings.dataDir(),
                 settings.witnessDir(),
@@ -92,7 +98,7 @@ public final class Router {
                 new ClusterClock(control, membership),
                 new RouterLoad(control, settings.batching()),
                 this::revise,
-                this::health, new LimitExchange(control));
+                this::health, new LimitExchange(control), () -> toVenues);
         replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
@@ -180,7 +186,14 @@ context.limits().link(replication.peers(), membership.self());
         context.venuesCut().set(isolated);
     }
 
-    /** See {@link Front#clockMicros}. Any thread may call it. */
+    /** For fault tests: slows the connections that this router dials, to the venues and to each router of its file. */
+public void slowLinks(LinkQuality venues, Map<Integer, LinkQuality> routers) {
+List<Address> listed = context.settings().membership().routers();
+toVenues = venues;
+toPeers = routers.entrySet().stream().filter(each -> each.getKey() < listed.size()).collect(Collectors.toUnmodifiableMap(each -> listed.get(each.getKey()), Map.Entry::getValue));
+}
+
+/** See {@link Front#clockMicros}. Any thread may call it. */
     public long clockMicros() {
         return context.clock().ofCluster().micros();
     }

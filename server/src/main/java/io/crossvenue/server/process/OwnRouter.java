@@ -1,5 +1,9 @@
 package io.crossvenue.server.process;
 
+import java.util.ArrayList;
+import io.crossvenue.replication.NextStep;
+import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
@@ -125,7 +129,18 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         return router.placementKeeper().change(command);
     }
 
-    @Override
+    @Override public List<String> zoneWarnings() {
+Placement placement = router.placement();
+List<String> warnings = new ArrayList<>(Zones.warnings(placement));
+List<String> listed = config.zones();
+List<Integer> differing = placement.active().stream().filter(each -> each < listed.size() && !listed.get(each).isEmpty() && !listed.get(each).equals(placement.routers().get(each).zone())).toList();
+if (!differing.isEmpty() && placement.replicasOf(0).size() > 1) {
+warnings.add(NextStep.after("router " + id + " started with a file that gives routers " + differing + " other zones than the cluster has", "run 'crossvenue admin zones' with the right file, or restart router " + id + " with it"));
+}
+return warnings;
+}
+
+@Override
     public boolean hears(int other) {
         return router.placementKeeper().hears(other);
     }
@@ -170,7 +185,9 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         router.isolateFromVenues(on);
     }
 
-    @Override
+    @Override public void slow(LinkQuality toVenues, Map<Integer, LinkQuality> toRouters, long syncNs) { router.slowLinks(toVenues, toRouters); host.slowSyncs(syncNs); }
+
+@Override
     public void skewClock(long millis) {
         host.skewClock(millis);
     }

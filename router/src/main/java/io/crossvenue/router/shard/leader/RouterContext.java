@@ -1,5 +1,8 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.function.Supplier;
+import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.router.venues.SlowNetwork;
 import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
@@ -54,7 +57,7 @@ public record RouterContext(
             ClusterClock clock,
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
-            Health health, LimitExchange limits) {
+            Health health, LimitExchange limits, Supplier<LinkQuality> toVenues) {
         this(
                 host,
                 settings,
@@ -67,7 +70,7 @@ public record RouterContext(
                 settings.venues().stream()
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
-                                venue -> new EarlyDialNetwork(host.network(venue.tls())))));
+                                venue -> new EarlyDialNetwork(new SlowNetwork(host.network(venue.tls()), host, address -> toVenues.get())))));
     }
 
     /** The checks on a change that a leader is about to propose. */

@@ -1,0 +1,17 @@
+# Zones
+
+**The problem.** Replicas began on consecutive routers. Nine routers that were numbered zone by zone therefore lost a shard of five replicas with one zone.
+
+**Where the first placement comes from.** It followed from the file, so that a router with an empty folder could work it out.
+
+| Option | Why not, or why |
+|---|---|
+| Let the zones in the file change it | An operator who named zones for a running cluster would change where each router thinks that the replicas are. |
+| Begin as before, and move replicas once running | A new cluster would be exposed at first, and some moves need a restart. |
+| `init` stores a placement, as if the moves had been made | Chosen. A router with an empty folder hears of it as it does after any move, and its epoch keeps the file's placement from ever counting. |
+
+**Steps.** A good goal is not enough. A seeded test of random commands found a step that put two of three replicas in one zone, on the way to a sound goal of five.
+Each newcomer now replaces a leaver of its own zone, or else goes first if its zone has room.
+
+**Slow links in the lab.** Real processes are slowed inside the router, on the connections that it dials, so a run needs no root and touches nobody else's traffic.
+Loss is modelled as TCP's wait for a retransmission (`LinkQuality`). The simulator uses the same model between machines.
