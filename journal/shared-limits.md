@@ -13,7 +13,7 @@ Only the last was built.
 | Leaders tell each other their demand, and each works out its rate | Two that see different figures exceed the limit together, so it needs leases. Demand is also hard to measure: an order that finds a venue busy goes elsewhere. |
 | Each earns an equal part, and passes unspent messages to a shard whose bucket is lower | Chosen. Messages are moved and never made, so no partition or failover can exceed the limit. The buckets stay level, so each threshold on a bucket means what it does with one shard. |
 
-A shard keeps 30% of its burst of messages, so its cancels and its next child never wait for another shard. A shard with no leader earns nothing.
+A shard keeps a quarter of its burst of messages, so its cancels and its next child never wait for another shard. A shard with no leader earns nothing.
 
 ## What went wrong
 The first version shared the buckets and nothing else, and gained little.
