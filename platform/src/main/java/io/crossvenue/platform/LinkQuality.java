@@ -13,7 +13,10 @@ public record LinkQuality(long delayNs, double lossShare) {
     /** Linux waits at least this long before it sends a lone packet again. */
     private static final long RETRANSMISSION_NS = 200_000_000;
 
-    public static LinkQuality ofMillis(double delayMs, double lossShare) {
+    /** Writes that are further apart than this are taken to wait for their answers, so nothing follows a lost one. */
+private static final long STREAM_GAP_NS = 5_000_000;
+
+public static LinkQuality ofMillis(double delayMs, double lossShare) {
         return new LinkQuality(Math.round(delayMs * 1e6), lossShare);
     }
 
@@ -28,6 +31,6 @@ public record LinkQuality(long delayNs, double lossShare) {
      */
     public long drawNs(RandomGenerator random, long sinceLastWriteNs) {
         boolean lost = lossShare > 0 && random.nextDouble() < lossShare;
-        return lost ? 3 * delayNs + Math.min(sinceLastWriteNs, RETRANSMISSION_NS) : delayNs;
+        return lost ? 3 * delayNs + (sinceLastWriteNs < STREAM_GAP_NS ? sinceLastWriteNs : RETRANSMISSION_NS) : delayNs;
     }
 }

@@ -107,7 +107,11 @@ public Member in(String newZone) { return new Member(peer, url, retired, newZone
         return replicasOf(shard).contains(router) ? without(replicasOf(shard), router) : List.of();
     }
 
-    public boolean isMoving() {
+    /** The routers with a higher number that share a shard with this one. */
+public List<Integer> partnersAbove(int router) {
+return IntStream.range(0, shards.size()).mapToObj(shard -> peersOf(shard, router)).flatMap(List::stream).filter(other -> other > router).distinct().toList(); }
+
+public boolean isMoving() {
         return shards.stream().anyMatch(ShardPlacement::isMoving);
     }
 

@@ -73,8 +73,14 @@ if (!reports.heard().isEmpty()) {
     }
 
     CompletableFuture<HttpAnswer> handOver(HttpCall call) {
-        local.handOver();
-        return HttpAnswer.empty(202).now();
+        if (call.saysNothing()) { local.handOver(); return HttpAnswer.empty(202).now(); }
+int to = call.body("to").count("to");
+return local.placement().thenApplyAsync(progress -> {
+Refusal.require(IntStream.range(0, local.shards()).anyMatch(shard -> progress.placement().peersOf(shard, local.id()).contains(to)), "to must be another router that shares a shard with router " + local.id());
+if (!local.hears(to)) { throw new Refusal(Refusal.Kind.CONFLICT, "router " + to + " is not in reach of router " + local.id()); }
+local.handOverTo(to);
+return HttpAnswer.empty(202);
+}, apiThread.loop());
     }
 
     CompletableFuture<HttpAnswer> waive(HttpCall call) {

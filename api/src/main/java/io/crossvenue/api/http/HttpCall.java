@@ -90,10 +90,12 @@ final class HttpCall {
         return body(List.of(known));
     }
 
-    /** Throws a {@link Refusal} if the body says anything. */
+    boolean saysNothing() { return body.toString().replaceAll("\\s", "").matches("|\\{}|null"); }
+
+/** Throws a {@link Refusal} if the body says anything. */
     HttpCall withoutBody() {
         Refusal.require(
-                body.toString().replaceAll("\\s", "").matches("|\\{}|null"),
+                saysNothing(),
                 "this call takes no body, and would ignore the one that it has");
         return this;
     }

@@ -58,6 +58,8 @@ List<String> zoneWarnings();
 
     void handOver();
 
+void handOverTo(int successor);
+
     /** If it accepts a loss of finished orders, the result waits until the desk has stopped trading. */
     CompletableFuture<Void> vouchWithout(int router);
 

@@ -237,7 +237,7 @@ final class Routes {
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
         operator(POST, "/venues/:venue/waiver", "waiveVenue", bare(cluster::waive));
-        operator(POST, "/handover", "handOver", inTime(bare(cluster::handOver)));
+        operator(POST, "/handover", "handOver", inTime(cluster::handOver));
         add(
                 POST,
                 "/v1/admin/vouch",

@@ -189,7 +189,9 @@ final class TestServer implements LocalRouter, AutoCloseable {
         return true;
     }
 
-    @Override
+    @Override public void handOverTo(int successor) { handOver(); }
+
+@Override
     public void handOver() {}
 
     @Override

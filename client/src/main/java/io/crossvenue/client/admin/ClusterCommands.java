@@ -1,5 +1,6 @@
 package io.crossvenue.client.admin;
 
+import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
@@ -76,9 +77,10 @@ final class ClusterCommands {
         @Parameters(paramLabel = "ROUTER", description = "Its id.")
         int router;
 
-        @Override
-        protected void run(ApiClient api) throws IOException, InterruptedException {
-            api.only(router).call("POST", admin("handover"), null);
+        @Option(names = "--to", paramLabel = "ROUTER", description = "The successor, wherever it has a replica that is caught up.")
+@Nullable Integer successor;
+
+@Override protected void run(ApiClient api) throws IOException, InterruptedException { api.only(router).call("POST", admin("handover"), successor == null ? null : body().put("to", successor));
             show(
                     body().put("router", router),
                     (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));

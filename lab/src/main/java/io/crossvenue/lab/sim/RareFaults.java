@@ -18,6 +18,7 @@ import java.util.random.RandomGenerator;
  *   <li>In 15% of seeds: A machine is replaced at a new address. In half of these the old one comes back for a while,
  *       in a third of those with an empty disk.
  *   <li>In 10% of seeds: A leader is cut off from every venue.
+ *   <li>In 10% of seeds: The first leader's links are slow. In as many, a zone loses power.
  *   <li>In 5% of seeds: A leader is short of CPU, so that its threads wait up to 150 ms after each turn.
  *   <li>In 5% of seeds: A router of another cluster dials this one's.
  *   <li>In 5% of seeds: A leader stalls in a burst of 150 orders, so that it sheds some.
@@ -31,8 +32,7 @@ final class RareFaults {
         MACHINE_REPLACED,
         OLD_MACHINE_BACK,
         ROUTER_OF_ANOTHER_CLUSTER,
-        CUT_FROM_EVERY_VENUE,
-        STALL_IN_A_BURST,
+        CUT_FROM_EVERY_VENUE, SLOW_LINKS, ZONE_LOST, STALL_IN_A_BURST,
         SHORT_OF_CPU,
         RETENTION_LOWERED,
         CLUSTER_RESTORED,
@@ -68,6 +68,8 @@ final class RareFaults {
         perhaps(0.15, this::replaceMachine);
         perhaps(0.05, this::startStranger);
         perhaps(0.1, this::cutFromEveryVenue);
+perhaps(0.3, this::loseAZone);
+if (random.nextDouble() < 0.1) { slowALeadersLinks(); }
         perhaps(0.05, this::starve);
         if (setup.burst()) {
             world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
@@ -142,7 +144,23 @@ final class RareFaults {
         });
     }
 
-    private void cutFromEveryVenue() {
+    private void loseAZone() {
+String zone = cluster.zoneOf(random.nextInt(cluster.routers.size()));
+if (!zone.isEmpty()) {
+long forNs = withinNs(4_000);
+tell(Upheaval.ZONE_LOST, zone + " for " + forNs / MILLIS + " ms");
+world.schedule(forNs, SimCluster.each(setup.scenario().cluster().routersIn(zone, cluster.routers.size()), router -> cluster.routers.get(router).powerOff()));
+} }
+
+/** For the whole run, since the lead moves only after seconds of it. */
+private void slowALeadersLinks() {
+SimRouter leader = cluster.leader(0);
+int ms = random.nextInt(2, 6);
+tell(Upheaval.SLOW_LINKS, leader.machine() + " by " + ms + " ms");
+world.schedule(endNs - startNs, cluster.slowLinks(leader, ms, 0));
+}
+
+private void cutFromEveryVenue() {
         SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
         long forNs = withinNs(8_000);
         tell(Upheaval.CUT_FROM_EVERY_VENUE, leader.machine() + " for " + forNs / MILLIS + " ms");

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.log;
 
+import java.util.function.LongConsumer;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaGroup;
@@ -29,7 +30,8 @@ public final class DurableLog implements AutoCloseable {
     private long progressedAtNs;
     private long bytesAppended;
     private LogWriter.Progress synced = LogWriter.Progress.NONE;
-    private Consumer<Position> onSynced = position -> {};
+    private LongConsumer onSyncTimed = tookNs -> {};
+private Consumer<Position> onSynced = position -> {};
 
     private record Waiter(long batches, Runnable task) {}
 
@@ -59,7 +61,10 @@ public final class DurableLog implements AutoCloseable {
         onSynced = listener;
     }
 
-    /** The generation in which this replica began to take part. */
+    /** The listener hears how many nanoseconds each sync took. */
+public void onSyncTimed(LongConsumer listener) { onSyncTimed = listener; }
+
+/** The generation in which this replica began to take part. */
     public long generation() {
         return generation;
     }
@@ -150,7 +155,8 @@ public final class DurableLog implements AutoCloseable {
 
     private void synced(LogWriter.Progress progress) {
         if (progress.batches() > synced.batches()) {
-            synced = progress;
+            onSyncTimed.accept(loop.nowNs() - progressedAtNs);
+synced = progress;
             progressedAtNs = loop.nowNs();
             waitedNs = 0;
             while (!waiters.isEmpty() && waiters.element().batches <= progress.batches()) {

@@ -1,5 +1,6 @@
 package io.crossvenue.replication.node;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.Optional;
 import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.platform.Disk;
@@ -64,7 +65,8 @@ public final class Replication implements AutoCloseable {
     private final Vouches vouches;
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
-    private volatile boolean cold;
+    private final AtomicLong quickestSyncNs = new AtomicLong(Long.MAX_VALUE);
+private volatile boolean cold;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
     private volatile @Nullable Placement latestPlacement;
@@ -190,7 +192,10 @@ folder.write(first);
         vouches.without(router);
     }
 
-    /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
+    /** The quickest sync of a log since the last call, which a busy thread cannot lengthen; 0 if there was none. */
+public long takeSyncNs() { long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE); return tookNs == Long.MAX_VALUE ? 0 : tookNs; }
+
+/** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
     public void setCold(boolean now) {
         cold = now;
     }
@@ -241,7 +246,7 @@ folder.write(first);
                 new LogFolder(host.disk(), dataDir, shard, format(identity, shard)),
                 witness(identity, shard),
                 machine,
-                () -> cold);
+                () -> cold, tookNs -> quickestSyncNs.accumulateAndGet(tookNs, Math::min));
         replicas.add(replica);
         replica.start();
         return replica;

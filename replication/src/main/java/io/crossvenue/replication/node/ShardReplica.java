@@ -1,5 +1,6 @@
 package io.crossvenue.replication.node;
 
+import java.util.function.LongConsumer;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
@@ -52,6 +53,7 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final Witness witness;
     private final StateMachine machine;
     private final BooleanSupplier cold;
+private final LongConsumer syncTimes;
     private final DiskWorker diskWorker;
     private final CopyClient copies;
     private final Bequests bequests;
@@ -76,7 +78,8 @@ final class ShardReplica implements Replica, AutoCloseable {
             LogFolder folder,
             Witness witness,
             StateMachine machine,
-            BooleanSupplier cold) {
+            BooleanSupplier cold, LongConsumer syncTimes) {
+this.syncTimes = syncTimes;
         this.cold = cold;
         this.group = group;
         this.port = port;
@@ -252,7 +255,9 @@ final class ShardReplica implements Replica, AutoCloseable {
         }
     }
 
-    @Override
+    @Override public void handOverTo(int successor) { if (raft != null) { raft.handOverTo(successor); } }
+
+@Override
     public void passOn() {
         if (raft != null) {
             raft.passOn();
@@ -419,7 +424,8 @@ final class ShardReplica implements Replica, AutoCloseable {
         bequests.offerAsVoter(this::tellState);
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
-        raft = new RaftReplica(
+log.onSyncTimed(syncTimes);
+raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {
             group.count(ReplicationEvent.SUPERSEDED);

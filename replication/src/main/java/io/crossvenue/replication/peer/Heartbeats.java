@@ -54,19 +54,10 @@ public final class Heartbeats {
         if (membership.replicas() > 1) {
             peers.serve(SERVICE, loop, End::new);
             loop.execute(() -> {
-                peers.keepLinked(placement -> partnersAbove(self, placement), SERVICE, loop, router -> new End());
+                peers.keepLinked(placement -> placement.partnersAbove(self), SERVICE, loop, router -> new End());
                 beat();
             });
         }
-    }
-
-    private static List<Integer> partnersAbove(int self, Placement placement) {
-        return IntStream.range(0, placement.shards().size())
-                .mapToObj(shard -> placement.peersOf(shard, self))
-                .flatMap(List::stream)
-                .filter(router -> router > self)
-                .distinct()
-                .toList();
     }
 
     private long beatNs() {

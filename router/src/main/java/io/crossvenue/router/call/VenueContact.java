@@ -14,7 +14,7 @@ public record VenueContact(List<String> venues, List<String> loggedOn, List<Stri
     public static final VenueContact NONE = new VenueContact(List.of(), List.of(), List.of(), false);
 
     /** More than a cluster has venues. */
-    private static final int RANK = 1 << 10;
+    private static final int RANK = 1 << 9;
 
     public boolean logonsFailed() {
         return !failed.isEmpty();

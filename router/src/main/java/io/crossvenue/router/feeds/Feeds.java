@@ -1,5 +1,6 @@
 package io.crossvenue.router.feeds;
 
+import io.crossvenue.router.speed.FeedLeads;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.Time;
@@ -30,6 +31,8 @@ public final class Feeds {
     private final List<FeedReader> readers = new ArrayList<>();
     private boolean anyLeads;
 
+FeedLeads leads = new FeedLeads();
+
     /** A venue, and how to open its feed on the loop that reads the feeds. */
     public record Source(String venue, SessionPace pace, Function<FeedSession.Listener, FeedSession> dial) {}
 
@@ -41,7 +44,10 @@ public final class Feeds {
         this.sources = sources;
     }
 
-    /** Keeps the market's books up to date from now on. Call it on the loop that owns the market. */
+    /** Call it before any shard joins. */
+public void timeWith(FeedLeads measure) { leads = measure; }
+
+/** Keeps the market's books up to date from now on. Call it on the loop that owns the market. */
     public ShardFeeds join(Loop shardLoop, Market market) {
         return new ShardFeeds(
                 this,

@@ -1,5 +1,7 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.router.speed.SpeedSurvey;
+import io.crossvenue.router.speed.SpeedMessage;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.router.venues.SlowNetwork;
@@ -98,7 +100,7 @@ private volatile Consumer<Order> finished = order -> {};
                 new ClusterClock(control, membership),
                 new RouterLoad(control, settings.batching()),
                 this::revise,
-                this::health, new LimitExchange(control), () -> toVenues);
+                this::health, new LimitExchange(control), new SpeedSurvey(control, membership.self()), () -> toVenues);
         replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
@@ -106,7 +108,8 @@ private volatile Consumer<Order> finished = order -> {};
         CurrentPlacement placement = replication.peers().placement();
         List<HeldShard> first = hold(placement.get());
         feeds = context.newFeeds(feedsLoop(host), membership.shards());
-        first.forEach(this::start);
+        feeds.timeWith(context.speed().feeds());
+first.forEach(this::start);
         whenIdentified(control, cluster -> {
             IntStream.range(0, membership.shards())
                     .forEach(shard -> replication
@@ -116,7 +119,8 @@ private volatile Consumer<Order> finished = order -> {};
                                     DeskNews.service(shard),
                                     control,
                                     router -> desk.source(shard)));
-            if (membership.shards() > 1) {
+            if (membership.replicas() > 1) { context.speed().link(replication.peers(), replication::takeSyncNs); }
+if (membership.shards() > 1) {
                 desk.share(replication.peers(), membership.self());
 context.limits().link(replication.peers(), membership.self());
             }
@@ -206,6 +210,7 @@ toPeers = routers.entrySet().stream().filter(each -> each.getKey() < listed.size
     /** See {@link Replication#setCold}. */
     public void setCold(boolean cold) {
         replication.setCold(cold);
+context.speed().setCold(cold);
     }
 
     /** Lets the successor of each shard that this router leads dial the venues. Follow it with {@link #handOver}. */
@@ -215,8 +220,14 @@ toPeers = routers.entrySet().stream().filter(each -> each.getKey() < listed.size
 
     /** Asks another router to take over each shard that this one leads. */
     public void handOver() {
-        eachReplica(Replica::handOver);
+        context.speed().defer(SpeedMessage.Stance.DECLINING);
+eachReplica(Replica::handOver);
     }
+
+/** The same, to that router wherever it has a replica that keeps up. No lead then moves for its speed for five minutes. */
+public void handOverTo(int successor) {
+context.speed().defer(SpeedMessage.Stance.OPPOSED);
+eachReplica(replica -> replica.handOverTo(successor)); }
 
     /**
      * The operator's word that a router, or what was on its disk, is gone for good. Naming this router accepts the loss of

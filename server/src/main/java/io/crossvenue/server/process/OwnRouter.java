@@ -145,7 +145,9 @@ return warnings;
         return router.placementKeeper().hears(other);
     }
 
-    @Override
+    @Override public void handOverTo(int successor) { router.handOverTo(successor); }
+
+@Override
     public void handOver() {
         router.handOver();
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
+import io.crossvenue.router.speed.SpeedSurvey;
 import java.util.function.Supplier;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.router.venues.SlowNetwork;
@@ -47,7 +48,7 @@ public record RouterContext(
         ClusterClock clock,
         RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
-        Health health, LimitExchange limits, AtomicBoolean venuesCut,
+        Health health, LimitExchange limits, SpeedSurvey speed, AtomicBoolean venuesCut,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
@@ -57,7 +58,7 @@ public record RouterContext(
             ClusterClock clock,
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
-            Health health, LimitExchange limits, Supplier<LinkQuality> toVenues) {
+            Health health, LimitExchange limits, SpeedSurvey speed, Supplier<LinkQuality> toVenues) {
         this(
                 host,
                 settings,
@@ -65,7 +66,7 @@ public record RouterContext(
                 clock,
                 load,
                 reviser,
-                health, limits, new AtomicBoolean(),
+                health, limits, speed, new AtomicBoolean(),
                 new AdapterFaults(host),
                 settings.venues().stream()
                         .collect(Collectors.toMap(

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.platform.Loop;
@@ -37,7 +39,8 @@ public final class VenueReach {
     private final List<Heard> feeds;
     private final Listener listener;
     private final Map<Integer, VenueContact> others = new HashMap<>();
-    private VenueContact own = VenueContact.NONE;
+    private final Set<Integer> ready = new HashSet<>();
+private VenueContact own = VenueContact.NONE;
     private int checksOutdone;
 
     /** The replica whose reach this is. */
@@ -75,7 +78,10 @@ public final class VenueReach {
         return own;
     }
 
-    public int fitnessOf(int router) {
+    /** Whether that other replica is caught up. */
+boolean isReady(int router) { return ready.contains(router); }
+
+public int fitnessOf(int router) {
         return (router == membership.self() ? own : others.getOrDefault(router, VenueContact.NONE)).fitness();
     }
 
@@ -145,12 +151,14 @@ public final class VenueReach {
                 VenueContact before = others.getOrDefault(link.router(), VenueContact.NONE);
                 feeds.forEach(feed -> feed.logon.otherChanged(before, role.contact()));
                 others.put(link.router(), role.contact());
+if (role.status().ready()) { ready.add(link.router()); } else { ready.remove(link.router()); }
             }
         }
 
         @Override
         protected void unlinked(Link link) {
             others.remove(link.router());
+ready.remove(link.router());
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.replica;
 
+import io.crossvenue.router.shard.leader.SlowLeader;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -71,6 +72,7 @@ public final class Shard implements StateMachine {
     private final ReplicaReads reads;
     private final FrontLinks fronts;
     private final VenueReach reach;
+private final SlowLeader slowLeader;
     private final Replica replica;
     private final StateCheck check;
     private final DeskCatchUp deskCatchUp;
@@ -108,6 +110,8 @@ public final class Shard implements StateMachine {
                         .toList(),
                 new Reach());
         reach.start(replication.peers(), ids.shard());
+slowLeader = new SlowLeader(context, reach);
+context.speed().listen(figures -> loop.execute(() -> slowLeader.consider(figures, replication.peers().placement().get().replicasOf(ids.shard()), service == null ? null : service.term, replica())));
         Executor sliced = new SlicedTasks(loop);
         reads = new ReplicaReads(
                 context.host(),
@@ -271,7 +275,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public int fitness(int router) {
-        return reach.fitnessOf(router);
+        return slowLeader.fitnessOf(router);
     }
 
     @Override

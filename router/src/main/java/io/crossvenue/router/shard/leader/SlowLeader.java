@@ -1,0 +1,58 @@
+package io.crossvenue.router.shard.leader;
+
+import io.crossvenue.router.RouterEvent;
+import java.util.List;
+import io.crossvenue.core.Time;
+import io.crossvenue.replication.Replica;
+import java.util.Optional;
+import io.crossvenue.router.speed.SpeedRanking;
+import io.crossvenue.router.speed.SpeedMessage;
+import java.util.Map;
+import io.crossvenue.core.ledger.ShardCommand;
+import org.jspecify.annotations.Nullable;
+/** Hands a shard over when its {@link SpeedRanking} shows that orders would be quicker elsewhere, and says why in an alert. */
+public final class SlowLeader {
+    private static final int FIRST_TERM_SECONDS = 5;
+    private static final int TERM_SECONDS_MAX = 300;
+    private static final long SUCCESSOR_DIALS_NS = 300 * Time.MILLIS;
+
+    private final RouterContext context;
+    private final VenueReach reach;
+    private final SpeedRanking ranking = new SpeedRanking();
+    private int secondsLed;
+
+    /** It doubles with each such handover, so that trouble which moves about cannot keep the lead moving. */
+    private int shortestTermSeconds = FIRST_TERM_SECONDS;
+
+    public SlowLeader(RouterContext context, VenueReach reach) {
+        this.context = context;
+        this.reach = reach;
+    }
+
+    /** Contact with the venues counts for more than speed. Among quick routers, a slow one prefers those that are willing. */
+    public int fitnessOf(int router) {
+        boolean preferred = ranking.isQuick(self()) || ranking.isWilling(router);
+        return 3 * reach.fitnessOf(router) + (ranking.isQuick(router) ? (preferred ? 2 : 1) : 0);
+    }
+
+    /** Call it each second. The term is null unless this replica leads. */
+    public void consider(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas, @Nullable LeaderTerm term, Replica replica) {
+        ranking.add(figures, replicas);
+        secondsLed = term == null ? 0 : secondsLed + 1;
+        Optional<String> reason = ranking.reasonToLeave(self());
+        if (term == null || reason.isEmpty() || secondsLed < shortestTermSeconds
+                || replicas.stream().noneMatch(other -> reach.isReady(other) && ranking.isWilling(other) && fitnessOf(other) > fitnessOf(self()))) {
+            return;
+        }
+        secondsLed = 0;
+        shortestTermSeconds = Math.min(2 * shortestTermSeconds, TERM_SECONDS_MAX);
+        context.host().count(RouterEvent.SLOW_LEADER_LEFT);
+        term.leader.propose(new ShardCommand.Alert("speed", "Router " + self() + " hands over to a quicker router: " + reason.get()));
+        replica.announceHandOver();
+        term.whenCommitted(() -> term.after(SUCCESSOR_DIALS_NS, replica::handOverToFitter));
+    }
+
+    private int self() {
+        return context.settings().membership().self();
+    }
+}

@@ -1,0 +1,92 @@
+package io.crossvenue.router.speed;
+
+import java.util.Map;
+import java.util.HashMap;
+import java.util.Optional;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.Locale;
+import java.util.Objects;
+import io.crossvenue.core.Time;
+/**
+ * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
+ * replica would have saved each order 5 ms. It stays so until ten seconds have passed with no such saving.
+ */
+public final class SpeedRanking {
+    private static final long WORTH_A_MOVE_NS = 5 * Time.MILLIS;
+    private static final int SECONDS_KEPT = 10;
+
+    /** For each pair of a slower and a quicker router, one bit for each recent second in which that was so. */
+    private final Map<List<Integer>, Integer> outrun = new HashMap<>();
+
+    /** By slow router, the latest reason. */
+    private final Map<Integer, String> slow = new HashMap<>();
+
+    private Map<Integer, SpeedMessage.Figures> latest = Map.of();
+
+    /** Takes one second's figures, of any routers. */
+    public void add(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas) {
+        latest = figures;
+        outrun.replaceAll((pair, seconds) -> (seconds << 1) & ((1 << SECONDS_KEPT) - 1));
+        outrun.values().removeIf(seconds -> seconds == 0);
+        for (int router : replicas) {
+            replicas.stream().filter(this::isWilling).forEach(other -> compare(router, other, replicas));
+        }
+        slow.keySet().removeIf(router -> outrun.keySet().stream().noneMatch(pair -> pair.get(0).equals(router)));
+    }
+
+    /** Whether the router is a good place for the lead, as far as speed goes. */
+    public boolean isQuick(int router) {
+        return !slow.containsKey(router);
+    }
+
+    public boolean isWilling(int router) {
+        SpeedMessage.Figures figures = latest.get(router);
+        return figures != null && figures.stance() == SpeedMessage.Stance.WILLING;
+    }
+
+    /** Why the router should give up the lead now. Empty if it should not. */
+    public Optional<String> reasonToLeave(int router) {
+        boolean stillOutrun = outrun.entrySet().stream().anyMatch(pair -> pair.getKey().get(0) == router && (pair.getValue() & 1) == 1);
+        boolean opposed = latest.values().stream().anyMatch(each -> each.stance() == SpeedMessage.Stance.OPPOSED);
+        return Optional.ofNullable(slow.get(router)).filter(reason -> stillOutrun && !opposed);
+    }
+
+    private void compare(int router, int other, List<Integer> replicas) {
+        OptionalLong own = commitNs(router, replicas);
+        OptionalLong theirs = commitNs(other, replicas);
+        if (own.isEmpty() || theirs.isEmpty()) {
+            return;
+        }
+        long venuesNs = fartherFromVenuesNs(Objects.requireNonNull(latest.get(router)), Objects.requireNonNull(latest.get(other)));
+        if (own.getAsLong() - theirs.getAsLong() + venuesNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
+                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), 1, (seconds, now) -> seconds | now)) >= SECONDS_KEPT) {
+            slow.put(router, String.format(Locale.ROOT,
+                    "its links and disk need %.1f ms for a commit, where router %d's need %.1f ms, and its round trip to the venues is %.1f ms %s",
+                    (double) own.getAsLong() / 1e6, other, (double) theirs.getAsLong() / 1e6, Math.abs((double) venuesNs) / 1e6, venuesNs < 0 ? "shorter" : "longer"));
+        }
+    }
+
+    /** Until the router's own disk has an entry, and enough others to make a majority. */
+    private OptionalLong commitNs(int router, List<Integer> replicas) {
+        SpeedMessage.Figures own = latest.get(router);
+        if (own == null) {
+            return OptionalLong.empty();
+        }
+        return latest.entrySet().stream()
+                .filter(other -> replicas.contains(other.getKey()) && own.roundTripsNs().containsKey(other.getKey()))
+                .mapToLong(other -> Math.max(own.syncNs(), own.roundTripsNs().getOrDefault(other.getKey(), 0L) + other.getValue().syncNs()))
+                .sorted()
+                .skip(Math.max(0, replicas.size() / 2 - 1))
+                .findFirst();
+    }
+
+    /** The mean over the venues that both hear, there and back. */
+    private static long fartherFromVenuesNs(SpeedMessage.Figures own, SpeedMessage.Figures other) {
+        return 2 * (long) own.feedLeadsNs().entrySet().stream()
+                .filter(venue -> other.feedLeadsNs().containsKey(venue.getKey()))
+                .mapToLong(venue -> other.feedLeadsNs().getOrDefault(venue.getKey(), 0L) - venue.getValue())
+                .average()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,210 @@
+package io.crossvenue.router.speed;
+
+import io.crossvenue.replication.peer.Link;
+import java.util.List;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.core.Time;
+import java.util.function.LongSupplier;
+import io.crossvenue.client.admin.RecordedFill.Figures;
+import io.crossvenue.router.call.Inbox;
+import java.util.Map;
+import java.util.TreeMap;
+import io.crossvenue.replication.peer.Peers;
+import java.util.concurrent.CopyOnWriteArrayList;
+import io.crossvenue.router.Codec;
+import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
+/**
+ * Times the round trips between the routers that share a shard, and gathers each one's {@link SpeedMessage.Figures} every
+ * second. The time in which either end's thread was held up is taken off a round trip. Otherwise a leader would look slow
+ * just because it leads, and so would its successor.
+ */
+public final class SpeedSurvey {
+    private static final String SERVICE = "speed";
+
+    /** Often enough that a loss of 2% shows in most seconds. */
+    private static final long PING_EVERY_NS = 25 * Time.MILLIS;
+
+    private static final long SECOND_NS = 1_000 * Time.MILLIS;
+
+    /** A timer may be this late with no stall. */
+    private static final long TIMER_SLACK_NS = Time.MILLIS;
+
+    /** A round trip that is this much longer than usual has lost a packet. Shorter delays come from busy processors. */
+    private static final long RETRANSMITTED_NS = 100 * Time.MILLIS;
+
+    private static final long OPERATORS_WORD_LASTS_NS = 300 * SECOND_NS;
+
+    private final Loop loop;
+    private final int self;
+    private final FeedLeads feeds = new FeedLeads();
+    private final Map<Integer, End> ends = new TreeMap<>();
+    private final List<Consumer<Map<Integer, SpeedMessage.Figures>>> listeners = new CopyOnWriteArrayList<>();
+    private LongSupplier syncNs = () -> 0;
+    private volatile boolean cold;
+    private SpeedMessage.Stance ordered = SpeedMessage.Stance.WILLING;
+    private long orderedAtNs;
+    private long dueNs;
+    private long stalledNs;
+    private long secondBeganNs;
+
+    public SpeedSurvey(Loop loop, int self) {
+        this.loop = loop;
+        this.self = self;
+    }
+
+    /** Call it on the loop. Of each pair of routers, the lower number dials. */
+    public void link(Peers peers, LongSupplier syncSinceLastAskedNs) {
+        syncNs = syncSinceLastAskedNs;
+        dueNs = loop.nowNs();
+        secondBeganNs = dueNs;
+        peers.serve(SERVICE, loop, End::new);
+        peers.keepLinked(now -> now.partnersAbove(self), SERVICE, loop, router -> new End());
+        tick();
+    }
+
+    public FeedLeads feeds() {
+        return feeds;
+    }
+
+    /** Any thread may call it. */
+    public void setCold(boolean now) {
+        cold = now;
+    }
+
+    /** An operator has told this router to hand over. Any thread may call it. */
+    public void defer(SpeedMessage.Stance stance) {
+        loop.execute(() -> {
+            ordered = stance;
+            orderedAtNs = loop.nowNs();
+        });
+    }
+
+    /** The listener hears each second, on the survey's loop, every router's figures by this router's clock. */
+    public void listen(Consumer<Map<Integer, SpeedMessage.Figures>> listener) {
+        listeners.add(listener);
+    }
+
+    private void tick() {
+        stalledNs = stalledByNowNs();
+        dueNs = loop.nowNs() + PING_EVERY_NS;
+        loop.schedule(PING_EVERY_NS, this::tick);
+        if (loop.nowNs() - secondBeganNs >= SECOND_NS) {
+            secondBeganNs = loop.nowNs();
+            endSecond();
+        }
+        List.copyOf(ends.values()).forEach(End::ping);
+    }
+
+    private long stalledByNowNs() {
+        return stalledNs + Math.max(0, loop.nowNs() - dueNs - TIMER_SLACK_NS);
+    }
+
+    private void endSecond() {
+        Map<Integer, Long> roundTripsNs = new TreeMap<>();
+        Map<Integer, SpeedMessage.Figures> all = new TreeMap<>();
+        ends.forEach((router, end) -> {
+            if (end.trips > 0) {
+                roundTripsNs.put(router, end.quickestTripNs + end.lossesNs / end.trips);
+                if (end.figures != null) {
+                    all.put(router, end.byOwnClock(end.figures));
+                }
+            }
+            end.beginSecond();
+        });
+        boolean obeys = ordered != SpeedMessage.Stance.WILLING && loop.nowNs() - orderedAtNs < OPERATORS_WORD_LASTS_NS;
+        SpeedMessage.Stance stance = obeys ? ordered : cold ? SpeedMessage.Stance.DECLINING : SpeedMessage.Stance.WILLING;
+        SpeedMessage.Figures own = new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), stance);
+        all.put(self, own);
+        List.copyOf(ends.values()).forEach(end -> end.send(own));
+        listeners.forEach(listener -> listener.accept(all));
+    }
+
+    private final class End extends Inbox<SpeedMessage> {
+        private @Nullable Link link;
+        private SpeedMessage.@Nullable Figures figures;
+        private boolean waiting;
+        private long pingedNs;
+        private long ownStalledAtPingNs;
+        private long theirStalledNs;
+        private int trips;
+        private long lossesNs;
+        private long usualTripNs = SECOND_NS;
+        private long quickestTripNs = Long.MAX_VALUE;
+        private long clockLeadNs;
+
+        End() {
+            super(SpeedMessage.class);
+        }
+
+        void beginSecond() {
+            trips = 0;
+            lossesNs = 0;
+            usualTripNs = Math.min(quickestTripNs, SECOND_NS);
+            quickestTripNs = Long.MAX_VALUE;
+        }
+
+        void ping() {
+            if (!waiting) {
+                waiting = true;
+                pingedNs = loop.nowNs();
+                ownStalledAtPingNs = stalledByNowNs();
+                send(new SpeedMessage.Ping());
+            }
+        }
+
+        void send(SpeedMessage message) {
+            Link open = link;
+            if (open != null) {
+                open.send(Codec.encode(message));
+                open.flush();
+            }
+        }
+
+        SpeedMessage.Figures byOwnClock(SpeedMessage.Figures theirs) {
+            Map<String, Long> leadsNs = new TreeMap<>(theirs.feedLeadsNs());
+            leadsNs.replaceAll((venue, leadNs) -> leadNs + clockLeadNs);
+            return new SpeedMessage.Figures(theirs.roundTripsNs(), theirs.syncNs(), leadsNs, theirs.stance());
+        }
+
+        @Override
+        protected void linked(Link opened) {
+            link = opened;
+            waiting = false;
+            figures = null;
+            beginSecond();
+            ends.put(opened.router(), this);
+        }
+
+        @Override
+        protected void received(Link from, SpeedMessage message) {
+            if (message instanceof SpeedMessage.Figures told) {
+                figures = told;
+            } else if (message instanceof SpeedMessage.Pong pong) {
+                answered(pong);
+            } else {
+                send(new SpeedMessage.Pong(loop.nowNs(), stalledByNowNs()));
+            }
+        }
+
+        private void answered(SpeedMessage.Pong pong) {
+            long tripNs = loop.nowNs() - pingedNs;
+            long heldUpNs = stalledByNowNs() - ownStalledAtPingNs + Math.max(0, pong.stalledNs() - theirStalledNs);
+            theirStalledNs = pong.stalledNs();
+            waiting = false;
+            trips++;
+            long extraNs = tripNs - heldUpNs - Math.min(usualTripNs, quickestTripNs);
+            lossesNs += extraNs >= RETRANSMITTED_NS ? extraNs : 0;
+            if (tripNs < quickestTripNs) {
+                quickestTripNs = tripNs;
+                clockLeadNs = pong.nowNs() - (pingedNs + tripNs / 2);
+            }
+        }
+
+        @Override
+        protected void unlinked(Link closed) {
+            link = null;
+            ends.remove(closed.router(), this);
+        }
+    }
+}
