@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys of the cluster's file, checked and with their defaults. docs/configuration.md says what each means.
  *
+ * @param lastingWitnessDir lets a router vote at once after a power cut, as journal/planned-stops.md explains. It is off because it
+ *     adds a sync to each commit, and is unsafe if it is ever restored. Turn it on where a second device is kept out of all backups.
  * @param faultHooks lets an operator cut a router's links for a drill, as the runs in journal/fault-checks.md do. It gains
  *     no speed. It is off because one call can take a router out of service; turn it on for a cluster that trades nothing real.
  * @param unsafeNoSync saves each commit its sync, which journal/log-sync.md times; the gain for an order was not measured. It is
@@ -34,7 +36,7 @@ record ClusterFile(
         @Nullable LimitsEntry limits,
         @Nullable Boolean tls,
         String credentialsDir,
-        String witnessDir,
+        String witnessDir, @Nullable String lastingWitnessDir,
         BigDecimal retentionDays,
         Integer electionTimeoutMs,
         Integer snapshotEntries,

@@ -11,6 +11,7 @@ import io.crossvenue.router.ArchiveOptions;
 import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import java.io.IOException;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -103,16 +104,7 @@ public Path dataDir(int id) {
 
     /** A witness that came back with a machine's snapshot would vouch for the old disk beside it. */
     public void requireWitnessInMemory() {
-        Path existing = witnessDir().toAbsolutePath();
-        while (!Files.exists(existing)) {
-            existing = Objects.requireNonNull(existing.getParent());
-        }
-        String type;
-        try {
-            type = Files.getFileStore(existing).type();
-        } catch (IOException e) {
-            throw new IllegalArgumentException("cannot tell what holds witnessDir " + witnessDir() + ": " + e, e);
-        }
+String type = storeOf("witnessDir", witnessDir()).type();
         if (!IN_MEMORY.contains(type)) {
             throw new IllegalArgumentException("witnessDir " + witnessDir() + " is on " + type
                     + ", which outlives a reboot, so a restored disk could pass for a current one."
@@ -120,7 +112,28 @@ public Path dataDir(int id) {
         }
     }
 
-    public Credentials credentials() {
+    /** A witness on the data's device would be restored with it. One that is not mounted would land on another device. */
+public void requireLastingWitnessApart(int id) {
+Path folder = lastingWitnessDir();
+if (folder == null) { return; }
+FileStore store = storeOf("lastingWitnessDir", folder);
+String fault = !Files.isDirectory(folder) || !Files.isWritable(folder) ? "is not a folder that this router can write to"
+: IN_MEMORY.contains(store.type()) ? "is in memory, which a reboot empties"
+: store.name().equals(storeOf("dataDir", dataDir(id)).name()) ? "is on " + store.name() + " with the data folder, so a restore would bring back both" : "";
+if (!fault.isEmpty()) {
+throw new IllegalArgumentException("lastingWitnessDir " + folder + " " + fault + ". Next: mount a second device there, and keep it out of every backup");
+} }
+
+private @Nullable Path lastingWitnessDir() { return file.lastingWitnessDir() == null ? null : resolve(file.lastingWitnessDir()); }
+
+private static FileStore storeOf(String key, Path folder) {
+Path existing = folder.toAbsolutePath();
+while (!Files.exists(existing)) { existing = Objects.requireNonNull(existing.getParent()); }
+try { return Files.getFileStore(existing); } catch (IOException e) {
+throw new IllegalArgumentException("cannot tell what holds " + key + " " + folder + ": " + e, e); }
+}
+
+public Credentials credentials() {
         return new Credentials(resolve(file.credentialsDir()));
     }
 
@@ -177,7 +190,7 @@ public Path dataDir(int id) {
                 dataDir(id),
                 witnessDir(),
                 peerTls(id),
-                file.replication(),
+                file.replication().withLastingWitnessDir(lastingWitnessDir()),
                 List.copyOf(venues),
                 () -> FirstDesk.read(dataDir(id)),
                 RouterSettings.KEEP_IN_MEMORY_MILLIS,

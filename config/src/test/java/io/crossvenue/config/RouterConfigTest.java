@@ -97,6 +97,14 @@ assertThatThrownBy(() -> read(LOCAL.replace("finality:", "feedSessions: 2\n    f
 assertThat(read(LOCAL.replace("finality:", "sessions: 2\n    feedSessions: 3\n    finality:")).venues()).hasSize(1);
 }
 
+@ParameterizedTest
+@CsvSource({"unmounted, is not a folder", "/dev/shm, is in memory", "., Next: mount a second device"})
+void aLastingWitnessNeedsADeviceOfItsOwn(String place, String complaint) throws IOException {
+RouterConfig config = read(LOCAL + "lastingWitnessDir: " + place + "\n");
+
+assertThatThrownBy(() -> config.requireLastingWitnessApart(0)).hasMessageContainingAll("lastingWitnessDir", complaint);
+}
+
 @Test
     void onlyARouterReadsAVenuesPasswordAndNeverShowsIt() throws IOException {
         RouterConfig config = read(LOCAL.replace("finality:", "passwordFile: alder.password\n    finality:"));

@@ -1,5 +1,7 @@
 package io.crossvenue.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
 import java.time.Duration;
 
 /**
@@ -9,9 +11,10 @@ import java.time.Duration;
  * @param segmentBytes the size to which each log file is preallocated
  * @param electionTimeout how long a leader may be silent before its followers replace it
  * @param sync whether the log is synced before it is acknowledged; false only to show that a power-cut test can fail
+ * @param lastingWitnessDir where witnesses are synced in place of being kept in memory, or null
  */
-public record Options(int snapshotEntries, int segmentBytes, Duration electionTimeout, boolean sync) {
-    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true);
+public record Options(int snapshotEntries, int segmentBytes, Duration electionTimeout, boolean sync, @Nullable Path lastingWitnessDir) {
+    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null);
 
     public Options {
         if (snapshotEntries < 10 || segmentBytes < 1024 || electionTimeout.toMillis() < 20) {
@@ -21,18 +24,20 @@ public record Options(int snapshotEntries, int segmentBytes, Duration electionTi
     }
 
     public Options withSnapshotEntries(int entries) {
-        return new Options(entries, segmentBytes, electionTimeout, sync);
+        return new Options(entries, segmentBytes, electionTimeout, sync, lastingWitnessDir);
     }
 
     public Options withSegmentBytes(int bytes) {
-        return new Options(snapshotEntries, bytes, electionTimeout, sync);
+        return new Options(snapshotEntries, bytes, electionTimeout, sync, lastingWitnessDir);
     }
 
     public Options withElectionTimeout(Duration timeout) {
-        return new Options(snapshotEntries, segmentBytes, timeout, sync);
+        return new Options(snapshotEntries, segmentBytes, timeout, sync, lastingWitnessDir);
     }
 
-    public Options withSync(boolean synced) {
-        return new Options(snapshotEntries, segmentBytes, electionTimeout, synced);
+    public Options withLastingWitnessDir(@Nullable Path folder) { return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, folder); }
+
+public Options withSync(boolean synced) {
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, synced, lastingWitnessDir);
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.virtual;
 
+import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -15,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine's disk or memory: what it holds, what of that would survive a power cut, and the faults it can have. */
 public final class Storage {
-    /** What power cuts really did. */
+    /** What is in this folder is in no {@link Image}, and is neither erased nor restored. */
+public static final Path SECOND_DEVICE = Path.of("/second-device");
+
+/** What power cuts really did. */
     public enum PowerCut {
         LOST_DATA,
         UNDID_FOLDER_CHANGE
@@ -64,6 +68,7 @@ public final class Storage {
     public Image copy() {
         Image image = new Image();
         files.forEach((path, content) -> image.files.put(path, content.copy()));
+image.files.keySet().removeIf(path -> path.startsWith(SECOND_DEVICE));
         return image;
     }
 
@@ -75,11 +80,8 @@ public final class Storage {
     }
 
     public void erase() {
-        files.clear();
-        folders.clear();
-        syncedFiles.clear();
-        unsynced.clear();
-    }
+        Stream.of(files.keySet(), folders, syncedFiles.keySet()).forEach(paths -> paths.removeIf(path -> !path.startsWith(SECOND_DEVICE)));
+unsynced.removeIf(change -> !change.folder.startsWith(SECOND_DEVICE)); }
 
     /** Damages one byte of the file, before the zeros at its end. Returns false if there is none. */
     public boolean corrupt(Path file) {

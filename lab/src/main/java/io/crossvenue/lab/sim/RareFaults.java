@@ -18,7 +18,8 @@ import java.util.random.RandomGenerator;
  *   <li>In 15% of seeds: A machine is replaced at a new address. In half of these the old one comes back for a while,
  *       in a third of those with an empty disk.
  *   <li>In 10% of seeds: A leader is cut off from every venue.
- *   <li>In 10% of seeds: The first leader's links are slow. In as many, a zone loses power.
+ *   <li>In 10% of seeds: The first leader's links are slow. In as many a zone loses power, or a router is stopped and
+ *       rebooted while another is down.
  *   <li>In 5% of seeds: A leader is short of CPU, so that its threads wait up to 150 ms after each turn.
  *   <li>In 5% of seeds: A router of another cluster dials this one's.
  *   <li>In 5% of seeds: A leader stalls in a burst of 150 orders, so that it sheds some.
@@ -32,7 +33,7 @@ final class RareFaults {
         MACHINE_REPLACED,
         OLD_MACHINE_BACK,
         ROUTER_OF_ANOTHER_CLUSTER,
-        CUT_FROM_EVERY_VENUE, SLOW_LINKS, ZONE_LOST, STALL_IN_A_BURST,
+        CUT_FROM_EVERY_VENUE, SLOW_LINKS, ZONE_LOST, REBOOT_BESIDE_A_CRASH, STALL_IN_A_BURST,
         SHORT_OF_CPU,
         RETENTION_LOWERED,
         CLUSTER_RESTORED,
@@ -69,6 +70,7 @@ final class RareFaults {
         perhaps(0.05, this::startStranger);
         perhaps(0.1, this::cutFromEveryVenue);
 perhaps(0.3, this::loseAZone);
+perhaps(0.1, this::rebootBesideACrash);
 if (random.nextDouble() < 0.1) { slowALeadersLinks(); }
         perhaps(0.05, this::starve);
         if (setup.burst()) {
@@ -144,7 +146,16 @@ if (random.nextDouble() < 0.1) { slowALeadersLinks(); }
         });
     }
 
-    private void loseAZone() {
+    private void rebootBesideACrash() {
+SimRouter away = anyRouter();
+SimRouter rebooted = anyRouter();
+long forNs = withinNs(6_000);
+tell(Upheaval.REBOOT_BESIDE_A_CRASH, rebooted.machine() + ", with " + away.machine() + " down for " + forNs / MILLIS + " ms");
+world.schedule(forNs, away.kill());
+world.schedule(forNs / 10, () -> world.schedule(forNs / 2, SimCluster.both(() -> rebooted.powerOff().run(), rebooted.stop())));
+}
+
+private void loseAZone() {
 String zone = cluster.zoneOf(random.nextInt(cluster.routers.size()));
 if (!zone.isEmpty()) {
 long forNs = withinNs(4_000);

@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.virtual.Storage;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
@@ -77,7 +78,8 @@ if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) { sets.add(
         Options replication = Options.DEFAULT
                 .withSnapshotEntries(pick(20, 100, 500, 50_000))
                 .withSegmentBytes(pick(4 << 10, 32 << 10, 256 << 10));
-        Conditions conditions = conditions();
+        if (new SplittableRandom(seed ^ "lasting".hashCode()).nextInt(6) == 0) { replication = replication.withLastingWitnessDir(Storage.SECOND_DEVICE); }
+Conditions conditions = conditions();
         long keepInMemoryMillis = pick(0, 0, 200, 5_000);
         ArchiveOptions archive = random.nextDouble() < 0.15
                 ? ArchiveOptions.DEFAULT.withQueues(pick(1, 5, 20), pick(1, 2, 8))

@@ -1,5 +1,7 @@
 package io.crossvenue.replication.log;
 
+import java.util.Objects;
+import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.replication.format.Seal;
 import java.nio.ByteBuffer;
@@ -8,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A note of the last batch that a replica synced, kept in memory and away from its data folder. A disk cannot tell that
- * it has been put back to an older state, but this can. A reboot clears it, and then nothing vouches for the disk.
+ * it has been put back to an older state, but this can. A reboot clears it, and then nothing vouches for the disk,
+ * unless the operator has given it a {@linkplain #lastingIn lasting} place.
  */
 public final class Witness implements AutoCloseable {
     private static final int MAGIC = 0x43565754; // CVWT
@@ -17,7 +20,10 @@ public final class Witness implements AutoCloseable {
     private final Disk memory;
     private final Path path;
     private final Seal seal;
-    private Disk.@Nullable File file;
+    private Disk device;
+private Path kept;
+private boolean named;
+private Disk.@Nullable File file;
 
     /** What a witness says. */
     public record Testimony(long generation, long serial, int term, int vote, Position last, long commitIndex) {
@@ -27,14 +33,37 @@ public final class Witness implements AutoCloseable {
                     && stored.copy().log().hardState().generation(rank) == generation
                     && stored.serial() >= serial;
         }
+
+public byte[] encode() { return BinaryFields.write(CONTENT_BYTES, this::write); }
+
+public static Testimony decode(byte[] bytes) { return BinaryFields.parse(ByteBuffer.wrap(bytes), Testimony::read); }
+
+private void write(ByteBuffer to) {
+last.write(to.putLong(generation).putLong(serial).putInt(term).putInt(vote));
+to.putLong(commitIndex);
+}
+
+private static Testimony read(ByteBuffer from) {
+return new Testimony(from.getLong(), from.getLong(), from.getInt(), from.getInt(), Position.read(from),
+from.hasRemaining() ? from.getLong() : 0); // The first release wrote no commit index.
+}
     }
 
     public Witness(Disk memory, Path folder, String identity, int router, int shard) {
         String name = prefix(identity, router) + shard;
         this.memory = memory;
         this.path = folder.resolve(name);
-        this.seal = new Seal(MAGIC, name);
-    }
+        this.seal = new Seal(MAGIC, name); device = memory; kept = path; }
+
+/** Keeps it on a device that is never restored, and no longer in memory. Call it before any use. Its notes stay in memory. */
+public Witness lastingIn(Disk disk, Path folder) {
+memory.delete(path);
+device = disk;
+kept = folder.resolve(path.getFileName());
+return this;
+}
+
+public boolean isLasting() { return !kept.equals(path); }
 
     public static void deleteAll(Disk memory, Path folder, String identity) {
         deleteStartingWith(memory, folder, prefix(identity));
@@ -55,20 +84,13 @@ public final class Witness implements AutoCloseable {
         return new WitnessNote(memory, path.resolveSibling(path.getFileName() + "-" + kind));
     }
 
-    public void delete() {
-        memory.delete(path);
+    public void delete() { device.delete(kept);
     }
 
     public @Nullable Testimony read() {
         return seal.open(
-                WholeFiles.read(memory, path),
-                from -> new Testimony(
-                        from.getLong(),
-                        from.getLong(),
-                        from.getInt(),
-                        from.getInt(),
-                        Position.read(from),
-                        from.hasRemaining() ? from.getLong() : 0)); // The first release wrote no commit index.
+                WholeFiles.read(device, kept),
+                Testimony::read);
     }
 
     /** Keeps what the witness knows, but stops it from vouching for any disk. */
@@ -79,16 +101,9 @@ public final class Witness implements AutoCloseable {
         }
     }
 
-    void write(Testimony testimony) {
-        if (file == null) {
-            file = memory.open(path);
-        }
-        byte[] bytes = seal.wrap(CONTENT_BYTES, to -> {
-            to.putLong(testimony.generation).putLong(testimony.serial);
-            testimony.last.write(to.putInt(testimony.term).putInt(testimony.vote));
-            to.putLong(testimony.commitIndex);
-        });
-        file.write(ByteBuffer.wrap(bytes), 0);
+    public void write(Testimony testimony) { if (file == null) { file = device.open(kept); }
+file.write(ByteBuffer.wrap(seal.wrap(CONTENT_BYTES, testimony::write)), 0);
+if (isLasting()) { file.sync(); if (!named) { device.syncFolder(Objects.requireNonNull(kept.getParent())); named = true; } }
     }
 
     @Override

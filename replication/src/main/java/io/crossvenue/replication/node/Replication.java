@@ -262,10 +262,20 @@ public long takeSyncNs() { long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE
     }
 
     private Witness witness(String identity, int shard) {
-        return new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
+        Witness witness = new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
+Path lasting = options.lastingWitnessDir();
+return lasting == null ? witness : witness.lastingIn(host.disk(), lasting);
     }
 
-    /** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
+    /**
+* For a planned stop, after the handover. Each replica that could not recover from a reboot leaves Raft for good, and
+* leaves its witness with a peer. Any thread may call it.
+*/
+public CompletableFuture<Void> depositWitnesses() {
+return CompletableFuture.allOf(replicas.stream().map(ShardReplica::depositWitness).toArray(CompletableFuture[]::new));
+}
+
+/** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
     @Override
     public void close() {
         replicas.forEach(ShardReplica::close);

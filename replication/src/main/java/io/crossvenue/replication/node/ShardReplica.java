@@ -1,5 +1,7 @@
 package io.crossvenue.replication.node;
 
+import java.util.concurrent.CompletableFuture;
+import io.crossvenue.replication.recovery.WitnessDeposits;
 import java.util.function.LongConsumer;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
@@ -57,8 +59,10 @@ private final LongConsumer syncTimes;
     private final DiskWorker diskWorker;
     private final CopyClient copies;
     private final Bequests bequests;
+private final WitnessDeposits deposits;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
+private boolean stopped;
     private long declaredLoss;
     /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
     private final AtomicInteger attempt = new AtomicInteger();
@@ -87,13 +91,15 @@ this.syncTimes = syncTimes;
         this.folder = folder;
         this.witness = witness;
         this.machine = machine;
-        this.bequests = new Bequests(group, port, witness);
+        this.deposits = new WitnessDeposits(group, port, witness);
+this.bequests = new Bequests(group, port, witness);
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
         this.copies = new CopyClient(group, port, folder.format(), diskWorker);
     }
 
     void start() {
         CopyServer.serve(group, port, folder, diskWorker);
+deposits.serve();
         load();
         port.placement().follow(group.loop(), placement -> place(placement.shard(group.shard())));
     }
@@ -152,6 +158,7 @@ this.syncTimes = syncTimes;
     }
 
     private void stopInheriting() {
+deposits.stopAsking();
         if (inheritance != null) {
             inheritance.abandon();
             inheritance = null;
@@ -182,6 +189,7 @@ this.syncTimes = syncTimes;
     }
 
     private void load() {
+if (stopped) { waitingFor = "nothing; this router is stopping"; return; }
         if (group.rank() < 0) {
             LOG.info("Shard {}: its replica has moved from this router", group.shard());
             group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
@@ -342,10 +350,34 @@ this.syncTimes = syncTimes;
             inheritance.start(() -> recover(found));
         } else {
             recover(found);
+deposits.askBack(testimony -> witnessReturned(testimony, stored));
         }
     }
 
-    private boolean isNewcomer(Heir heir, Found found) {
+    private void witnessReturned(Witness.Testimony testimony, StoredLog stored) {
+if (recovery != null && !recovery.hasSpoken() && !witness.isLasting() && testimony.vouchesFor(stored, group.rank())) {
+LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());
+group.count(ReplicationEvent.WITNESS_RETURNED);
+attempt.incrementAndGet();
+giveUpJoining();
+waitingFor = "its log to be read";
+// On the loop, so that a late write cannot undo the retirement of this life.
+witness.write(testimony);
+load();
+} }
+
+/** Any thread may call it. */
+CompletableFuture<Void> depositWitness() {
+CompletableFuture<Void> done = new CompletableFuture<>();
+group.loop().execute(() -> deposits.keeper().filter(keeper -> raft != null && !group.placement().isMoving()).ifPresentOrElse(keeper -> {
+attempt.incrementAndGet();
+stopped = true;
+leaveRaft(() -> {}, last -> deposits.leave(keeper, last, () -> done.complete(null)));
+}, () -> done.complete(null)));
+return done;
+}
+
+private boolean isNewcomer(Heir heir, Found found) {
         return heir.epoch() == group.placement().epoch()
                 && found.testimony == null
                 && group.placement().joining().contains(group.self());
@@ -442,7 +474,10 @@ raft = new RaftReplica(
         leaveRaft(onDisk);
     }
 
-    private void leaveRaft(Runnable onDisk) {
+    private void leaveRaft(Runnable onDisk) { leaveRaft(onDisk, last -> {}); }
+
+/** @param whenRetired told what the witness said before it was retired, unless it said nothing */
+private void leaveRaft(Runnable onDisk, Consumer<Witness.Testimony> whenRetired) {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
@@ -453,7 +488,9 @@ raft = new RaftReplica(
         written.whenDurable(() -> group.loop().execute(() -> {
             written.close();
             log = null;
-            witness.retire();
+Optional<Witness.Testimony> last = Optional.ofNullable(witness.read());
+witness.retire();
+last.ifPresent(whenRetired);
             if (group.rank() < 0) {
                 bequests.leave(DurableState.of(written));
                 bequests.offerAsLeaver();
@@ -473,9 +510,8 @@ raft = new RaftReplica(
         }
     }
 
-    private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
-        if (recovery != null) {
-            recovery.answer(router, question, reply);
+    private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) { if (question.claim() > 0) { deposits.dropAll(); }
+if (recovery != null) { recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.supersede(router, question.claim());
             tellState(reply);

@@ -286,7 +286,10 @@ eachReplica(replica -> replica.handOverTo(successor)); }
                 .thenApply(none -> answers.stream().map(CompletableFuture::join).toList());
     }
 
-    /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */
+    /** See {@link Replication#depositWitnesses}. */
+public CompletableFuture<Void> depositWitnesses() { return replication.depositWitnesses(); }
+
+/** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */
     public void close() {
         replication.close();
     }

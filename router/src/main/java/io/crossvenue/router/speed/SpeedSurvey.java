@@ -5,7 +5,6 @@ import java.util.List;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.core.Time;
 import java.util.function.LongSupplier;
-import io.crossvenue.client.admin.RecordedFill.Figures;
 import io.crossvenue.router.call.Inbox;
 import java.util.Map;
 import java.util.TreeMap;

@@ -1,0 +1,40 @@
+# A reboot while one router is away
+
+## The problem
+A reboot empties the witness, so the replica must recover, and with three replicas that needs both the others. With one in maintenance, two sound routers traded nothing.
+The only way out was a vouch, which cancels every order. An old disk must still never vote.
+
+## Leaving the witness with a peer
+Call the router that stops B, the one that stays A, and the one that is away C.
+
+| Option | Verdict |
+|---|---|
+| Mark the disk as cleanly stopped | A backup of a stopped router has the mark. |
+| Give every peer a copy, each good once | B uses A's copy and acknowledges more. Its disk is then put back to the stop, and C's copy vouches for it. |
+| Give A a copy, and keep B's own | B starts with no reboot while A is cut off, and commits with C. Its disk is put back to the stop, it reboots, and C goes. A and B now see just what they would after a plain reboot. |
+| Move the witness to one peer | Chosen. |
+
+The third row shows that no design lets B both restart beside C alone and reboot beside A alone. So B moves its witness only if it could not recover from those in reach when it stops.
+That gives up one case: C returns, A goes, and B starts. The shard then waits for A.
+
+## Why it is sound
+A witness is sound if its life has made no promise beyond the write that it names. We show that at most one usable copy exists, and that its life promises nothing while a peer has it.
+
+1. B leaves Raft, waits for its last sync, and retires its own witness. Only then does it send the testimony, once and to one peer. So B cannot go on with that life by itself.
+2. A notes it beside its own witness, in memory, which no restore brings back. A deletes the note before it answers. So one process at most gets it, and a lost answer costs a recovery.
+3. That process uses it only if it vouches for the disk, as its own would have. From then on it is an ordinary witness.
+4. B may begin a new life by a recovery that A never hears of, if there are five replicas. The deposit is then that of an old machine that returns, which [generations](majority-recovery.md) shut out.
+5. A recovering replica keeps other replicas' claims only in memory, and must not forget them by going back to its old life. A process that has answered or made a claim therefore does not use the deposit.
+   An earlier process may have answered one. But a recovering replica's answer counts only if all the others answer too, and A drops its deposits when it takes a claim.
+   If A gave the witness back before that, the earlier process had ended before the recovery's last round, so its answer is dropped and B is asked again.
+
+A replica of a shard that is moving keeps its witness, since its bequests rest on it.
+
+`RebootTest` copies the disk at over a hundred steps of a stop and the next start, lets the router go on, and restores that copy. The old disk never votes.
+
+## A lasting witness
+A power cut gives no time to move anything. `lastingWitnessDir` keeps the witness on a second device, synced after each sync of the log and before anything is acknowledged.
+The argument is that of the witness in memory, with the operator's promise in place of the reboot. A torn write fails its checksum, and costs a recovery.
+
+- Syncing both devices at once would save a wait. But a power cut could then leave the witness ahead of the log, which looks like an old disk, in just the case that this is for.
+- It replaces the witness in memory. With both, a router that ran for a while without the setting would leave a lasting witness that is behind its life. As it is, changing the setting costs one recovery, which ends that life.

@@ -1,0 +1,135 @@
+package io.crossvenue.replication;
+
+import io.crossvenue.virtual.Storage;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.CompletableFuture;
+/** Router 2 of three is away, and router 1 reboots. The referee objects to any entry that is lost. */
+class RebootTest {
+    private Cluster cluster = running(1, Cluster.SMALL);
+
+    private static Cluster running(long seed, Options options) {
+        Cluster cluster = new Cluster(seed, 3, 1, 3, options).startAll().commit(50).warm();
+        cluster.host(2).kill();
+        return cluster.commit(10);
+    }
+
+    @Test
+    void afterAPlannedStopItVotesAgainEachTime() {
+        for (int reboots = 1; reboots <= 3; reboots++) {
+            stop(1);
+            cluster.host(0).kill();
+            cluster.start(0);
+            reboot(1);
+
+            assertThat(cluster.commit(10).count(ReplicationEvent.WITNESS_RETURNED)).isEqualTo(reboots);
+        }
+    }
+
+    @Test
+    void butNotOnADiskFromBeforeTheStop() {
+        Storage.Image old = cluster.machine(1).disk().copy();
+        cluster.commit(10);
+        stop(1);
+        cluster.machine(1).disk().restore(old);
+        reboot(1);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norTwiceOnOneStop(boolean firstStartIsAReboot) {
+        stop(1);
+        Storage.Image atTheStop = cluster.machine(1).disk().copy();
+        if (firstStartIsAReboot) {
+            cluster.machine(1).powerOff();
+        }
+        cluster.start(1);
+        cluster.commit(10).machine(1).powerOff();
+        cluster.machine(1).disk().restore(atTheStop);
+        cluster.start(1);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+    }
+
+    @Test
+    void whileItsWitnessIsDepositedItDoesNotVoteOnItsOwn() {
+        stop(1);
+        cluster.host(0).kill();
+        cluster.start(1);
+        cluster.start(2);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        cluster.start(0);
+        cluster.commit(10);
+    }
+
+    @Test
+    void withAllOthersUpItKeepsItsWitness() {
+        cluster.start(2);
+        cluster.awaitReady().warm();
+        stop(1);
+        cluster.host(0).kill();
+        cluster.start(1);
+
+        assertThat(cluster.commitsAnything()).isTrue();
+    }
+
+    /** The disk is copied after so many events of the stop and the start. Router 1 then commits what only router 0 has too. */
+    @Test
+    void aDiskFromAnyStepOfAStopAndAStartLosesNothing() {
+        for (int step = 0; step < 400; step += 1 + step / 40) {
+            cluster = running(step, Cluster.SMALL);
+            CompletableFuture<Void> deposited = cluster.run(1).replication.depositWitnesses();
+            int[] left = {step};
+            cluster.world.runUntil(() -> left[0]-- <= 0 || deposited.isDone(), Cluster.PATIENCE);
+            if (deposited.isDone()) {
+                reboot(1);
+                cluster.world.runUntil(() -> left[0]-- <= 0, Cluster.PATIENCE);
+            }
+            Storage.Image copy = cluster.machine(1).disk().copy();
+            cluster.host(1).kill();
+            cluster.start(1);
+            boolean wentOn = cluster.commitsAnything();
+
+            cluster.machine(1).powerOff();
+            cluster.machine(1).disk().restore(copy);
+            cluster.start(1);
+
+            assertThat(wentOn && cluster.commitsAnything()).as("step %d", step).isFalse();
+            cluster.start(2);
+            cluster.commit(5);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLastingWitnessOutlastsAPowerCutAndStillShowsAnOldDisk(boolean restored) {
+        cluster = running(1, Cluster.SMALL.withLastingWitnessDir(Storage.SECOND_DEVICE));
+        Storage.Image old = cluster.machine(1).disk().copy();
+        List<LossWarning> warnings = cluster.commit(10).ledger(0).replica.lossWarnings();
+        cluster.machine(1).powerOff();
+        if (restored) {
+            cluster.machine(1).disk().restore(old);
+        }
+        reboot(0);
+        cluster.start(1);
+
+        assertThat(cluster.commitsAnything()).isEqualTo(!restored);
+        assertThat(cluster.ledger(0).replica.lossWarnings()).isEqualTo(warnings);
+    }
+
+    private void stop(int router) {
+        cluster.await(cluster.run(router).replication.depositWitnesses()::isDone);
+        cluster.host(router).kill();
+    }
+
+    private void reboot(int router) {
+        cluster.machine(router).powerOff();
+        cluster.start(router);
+    }
+}
