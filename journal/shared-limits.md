@@ -13,7 +13,7 @@ Only the last was built.
 | Leaders tell each other their demand, and each works out its rate | Two that see different figures exceed the limit together, so it needs leases. Demand is also hard to measure: an order that finds a venue busy goes elsewhere. |
 | Each earns an equal part, and passes unspent messages to a shard whose bucket is lower | Chosen. Messages are moved and never made, so no partition or failover can exceed the limit. The buckets stay level, so each threshold on a bucket means what it does with one shard. |
 
-A shard keeps a quarter of its burst of messages, so its cancels and its next child never wait for another shard. A shard with no leader earns nothing.
+A shard keeps 30% of its burst of messages, so its cancels and its next child never wait for another shard. A shard with no leader earns nothing.
 
 ## What went wrong
 The first version shared the buckets and nothing else, and gained little.
@@ -30,6 +30,11 @@ The planner changed between the rows, so compare only within one. The venues' re
 - A shard stopped sending children once its waiting queries would take a second at its own rate. It now goes by the desk's rate.
 
 These three were not timed one by one.
+
+## What stays
+The rate is shared, but a shard can hold only its own part of the burst. Resting orders that find no room try again in rounds, and each round can spend only that part.
+When 1,500 arrived in one instant at a limit of 100 a second, one shard of four placed 297 in 5 s, and a lone shard 502.
+I first blamed the other shards' spare queries, and lowered what they keep. That gave 262, and was reverted.
 
 ## Redials at a venue that has too few sessions
 The first try slowed the redials after any 10 s of failed logons. Two tests rightly failed: trading then resumed seconds late after a venue's outage.

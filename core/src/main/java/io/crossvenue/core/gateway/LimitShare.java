@@ -17,7 +17,7 @@ public final class LimitShare {
 
     /**
      * @param keptShare of the burst, which is never given, and nor is one message on top of it
-     * @param pressed whether something urgent waits once the shard is down to that
+     * @param pressed whether urgent messages are waiting for this limit
      */
     LimitShare(LearnedLimit limit, double keptShare, boolean pressed, long nowNs) {
         bucket = limit.bucketAtFullRate(nowNs);
@@ -26,7 +26,7 @@ public final class LimitShare {
         this.nowNs = nowNs;
     }
 
-    /** How much of its burst the shard has left, from 0 to 1. It is 1 less while the shard is pressed, so that it comes first. */
+    /** How much of its burst the shard has left, from 0 to 1. It is 1 less while urgent messages wait, so those come first. */
     public double level() {
         return bucket == null ? 1 : bucket.level(nowNs) - (pressed && !bucket.has(keptShare, nowNs) ? 1 : 0);
     }

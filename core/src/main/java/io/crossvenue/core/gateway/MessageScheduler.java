@@ -144,7 +144,7 @@ this.health = health;
 List<LimitShare> shares() {
 long now = time.nowNs();
 boolean asking = !urgent.isEmpty() || !sideQueries.isEmpty() || (!stuck.isEmpty() && stuckQueries.has(0, now)) || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
-return List.of(new LimitShare(messages, KEPT_FROM_CHILDREN, true, now), new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now)); }
+return List.of(new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now), new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now)); }
 
 /** What this shard can count on when it is the only one that is pressed. */
 double queriesPerSec() { return shards * queries.perSec(); }

@@ -32,14 +32,11 @@ routers = Routers.sharded(1, shards);
 
     @Test
     void oneBusyShardGetsWhatALoneShardWould() {
-        rest(1_500, "C0");
-
-        routers.runFor(5_000);
+        sendTwiceTheLimit();
 
         long ofFour = routers.childrenAtVenue();
 start(1);
-rest(1_500, "C0");
-routers.runFor(5_000);
+sendTwiceTheLimit();
 
 assertThat(ofFour).isBetween(routers.childrenAtVenue() * 9 / 10, 6L * LIMIT);
     }
@@ -74,7 +71,9 @@ assertThat(ofFour).isBetween(routers.childrenAtVenue() * 9 / 10, 6L * LIMIT);
         }
     }
 
-    /** Returns the last. */
+    private void sendTwiceTheLimit() { for (int ms = 0; ms < 5_000; ms += 5) { rest(1, "C0"); routers.runFor(5); } }
+
+/** Returns the last. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private OrderRef rest(int count, String contract) {
         List<OrderKey> keys = Stream.generate(() -> new OrderKey(Routers.ANN.name(), contract, "o" + orders++)).limit(count).toList();
