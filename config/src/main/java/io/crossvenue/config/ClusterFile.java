@@ -36,7 +36,8 @@ record ClusterFile(
         @Nullable LimitsEntry limits,
         @Nullable Boolean tls,
         String credentialsDir,
-        String witnessDir, @Nullable String lastingWitnessDir,
+        String witnessDir,
+        @Nullable String lastingWitnessDir,
         BigDecimal retentionDays,
         Integer electionTimeoutMs,
         Integer snapshotEntries,
@@ -68,8 +69,8 @@ record ClusterFile(
         Refusal.require(!Values.required("venues", venues).isEmpty(), "venues is empty");
         venues.forEach((name, venue) -> under("venues." + name, () -> venue.terms(name)));
         int sessions = shards;
-venues.forEach((name, venue) -> under("venues." + name, () -> venue.requireSessions(sessions, routers.size())));
-contracts = Objects.requireNonNullElse(contracts, List.of());
+        venues.forEach((name, venue) -> under("venues." + name, () -> venue.requireSessions(sessions, routers.size())));
+        contracts = Objects.requireNonNullElse(contracts, List.of());
         traders = Objects.requireNonNullElse(traders, List.of());
         Values.distinct("contracts", contracts.stream().map(ContractEntry::name));
         Values.distinct("traders", traders.stream().map(TraderEntry::name));

@@ -82,9 +82,13 @@ public final class RouterConfig {
     }
 
     /** By router. It is empty for one that names no zone. */
-public List<String> zones() { return routers().stream().map(router -> Objects.requireNonNullElse(router.zone(), "")).toList(); }
+    public List<String> zones() {
+        return routers().stream()
+                .map(router -> Objects.requireNonNullElse(router.zone(), ""))
+                .toList();
+    }
 
-public Path dataDir(int id) {
+    public Path dataDir(int id) {
         return resolve(routers().get(id).dataDir());
     }
 
@@ -104,7 +108,7 @@ public Path dataDir(int id) {
 
     /** A witness that came back with a machine's snapshot would vouch for the old disk beside it. */
     public void requireWitnessInMemory() {
-String type = storeOf("witnessDir", witnessDir()).type();
+        String type = storeOf("witnessDir", witnessDir()).type();
         if (!IN_MEMORY.contains(type)) {
             throw new IllegalArgumentException("witnessDir " + witnessDir() + " is on " + type
                     + ", which outlives a reboot, so a restored disk could pass for a current one."
@@ -113,27 +117,42 @@ String type = storeOf("witnessDir", witnessDir()).type();
     }
 
     /** A witness on the data's device would be restored with it. One that is not mounted would land on another device. */
-public void requireLastingWitnessApart(int id) {
-Path folder = lastingWitnessDir();
-if (folder == null) { return; }
-FileStore store = storeOf("lastingWitnessDir", folder);
-String fault = !Files.isDirectory(folder) || !Files.isWritable(folder) ? "is not a folder that this router can write to"
-: IN_MEMORY.contains(store.type()) ? "is in memory, which a reboot empties"
-: store.name().equals(storeOf("dataDir", dataDir(id)).name()) ? "is on " + store.name() + " with the data folder, so a restore would bring back both" : "";
-if (!fault.isEmpty()) {
-throw new IllegalArgumentException("lastingWitnessDir " + folder + " " + fault + ". Next: mount a second device there, and keep it out of every backup");
-} }
+    public void requireLastingWitnessApart(int id) {
+        Path folder = lastingWitnessDir();
+        if (folder == null) {
+            return;
+        }
+        FileStore store = storeOf("lastingWitnessDir", folder);
+        String fault = !Files.isDirectory(folder) || !Files.isWritable(folder)
+                ? "is not a folder that this router can write to"
+                : IN_MEMORY.contains(store.type())
+                        ? "is in memory, which a reboot empties"
+                        : store.name().equals(storeOf("dataDir", dataDir(id)).name())
+                                ? "is on " + store.name() + " with the data folder, so a restore would bring back both"
+                                : "";
+        if (!fault.isEmpty()) {
+            throw new IllegalArgumentException("lastingWitnessDir " + folder + " " + fault
+                    + ". Next: mount a second device there, and keep it out of every backup");
+        }
+    }
 
-private @Nullable Path lastingWitnessDir() { return file.lastingWitnessDir() == null ? null : resolve(file.lastingWitnessDir()); }
+    private @Nullable Path lastingWitnessDir() {
+        return file.lastingWitnessDir() == null ? null : resolve(file.lastingWitnessDir());
+    }
 
-private static FileStore storeOf(String key, Path folder) {
-Path existing = folder.toAbsolutePath();
-while (!Files.exists(existing)) { existing = Objects.requireNonNull(existing.getParent()); }
-try { return Files.getFileStore(existing); } catch (IOException e) {
-throw new IllegalArgumentException("cannot tell what holds " + key + " " + folder + ": " + e, e); }
-}
+    private static FileStore storeOf(String key, Path folder) {
+        Path existing = folder.toAbsolutePath();
+        while (!Files.exists(existing)) {
+            existing = Objects.requireNonNull(existing.getParent());
+        }
+        try {
+            return Files.getFileStore(existing);
+        } catch (IOException e) {
+            throw new IllegalArgumentException("cannot tell what holds " + key + " " + folder + ": " + e, e);
+        }
+    }
 
-public Credentials credentials() {
+    public Credentials credentials() {
         return new Credentials(resolve(file.credentialsDir()));
     }
 

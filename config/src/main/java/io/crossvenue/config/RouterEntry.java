@@ -1,8 +1,8 @@
 package io.crossvenue.config;
 
-import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.platform.Address;
+import io.crossvenue.replication.placement.Zones;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -24,7 +24,8 @@ public record RouterEntry(
         List<String> names,
         @Nullable String certificate,
         @Nullable String key,
-        boolean added, @Nullable String zone) {
+        boolean added,
+        @Nullable String zone) {
     public RouterEntry {
         Values.required("peer", peer);
         Values.required("http", http);
@@ -36,7 +37,7 @@ public record RouterEntry(
         Refusal.require(fix.port() == 0 || !(fix.equals(peer) || fix.equals(http)), "fix needs a port of its own");
         Refusal.require((certificate == null) == (key == null), "certificate and key go together");
         Refusal.require(zone == null || Zones.isName(zone), Zones.NAME_RULE);
-names = Objects.requireNonNullElse(names, List.of());
+        names = Objects.requireNonNullElse(names, List.of());
     }
 
     /** Every name that its certificate must carry. */

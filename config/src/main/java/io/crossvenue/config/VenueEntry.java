@@ -44,7 +44,9 @@ public record VenueEntry(
         @Nullable Map<String, String> settings,
         @Nullable String logonName,
         @Nullable String passwordFile,
-        @Nullable BigDecimal sizeStep, @Nullable Integer sessions, @Nullable Integer feedSessions) {
+        @Nullable BigDecimal sizeStep,
+        @Nullable Integer sessions,
+        @Nullable Integer feedSessions) {
     private static final String DEFAULT_ADAPTER = "fix";
     private static final int UNLIMITED_PER_SEC = 1_000_000;
 
@@ -61,14 +63,22 @@ public record VenueEntry(
         Values.required("fee", fee);
         handling(selfTrade);
         step(sizeStep);
-Refusal.require(sessions == null || sessions >= 1, "sessions must be at least 1");
-Refusal.require(feedSessions == null || feedSessions >= 1, "feedSessions must be at least 1"); }
+        Refusal.require(sessions == null || sessions >= 1, "sessions must be at least 1");
+        Refusal.require(feedSessions == null || feedSessions >= 1, "feedSessions must be at least 1");
+    }
 
-/** Refuses a cluster that would need more sessions than the desk's account has. */
-void requireSessions(int shards, int routers) {
-Refusal.require(sessions == null || shards <= sessions, "sessions is " + sessions + ", but each of the " + shards + " shards needs an order session of its own. Next: ask the venue for " + shards + ", or trade there from a cluster made with 'shards: " + sessions + "'");
-Refusal.require(feedSessions == null || routers <= feedSessions, "feedSessions is " + feedSessions + ", but each of the " + routers + " routers reads the feed. Next: ask the venue for " + routers + ", or run fewer routers");
-}
+    /** Refuses a cluster that would need more sessions than the desk's account has. */
+    void requireSessions(int shards, int routers) {
+        Refusal.require(
+                sessions == null || shards <= sessions,
+                "sessions is " + sessions + ", but each of the " + shards
+                        + " shards needs an order session of its own. Next: ask the venue for " + shards
+                        + ", or trade there from a cluster made with 'shards: " + sessions + "'");
+        Refusal.require(
+                feedSessions == null || routers <= feedSessions,
+                "feedSessions is " + feedSessions + ", but each of the " + routers
+                        + " routers reads the feed. Next: ask the venue for " + routers + ", or run fewer routers");
+    }
 
     public VenueTerms terms(String name) {
         return new VenueTerms(

@@ -90,22 +90,27 @@ class RouterConfigTest {
     }
 
     @Test
-void aClusterThatNeedsMoreSessionsThanAVenueGivesIsRefused() throws IOException {
-assertThatThrownBy(() -> read(LOCAL.replace("finality:", "sessions: 1\n    finality:"))).hasMessageContainingAll("venues.alder", "each of the 2 shards", "'shards: 1'");
-assertThatThrownBy(() -> read(LOCAL.replace("finality:", "feedSessions: 2\n    finality:"))).hasMessageContainingAll("venues.alder", "each of the 3 routers");
+    void aClusterThatNeedsMoreSessionsThanAVenueGivesIsRefused() throws IOException {
+        assertThatThrownBy(() -> read(LOCAL.replace("finality:", "sessions: 1\n    finality:")))
+                .hasMessageContainingAll("venues.alder", "each of the 2 shards", "'shards: 1'");
+        assertThatThrownBy(() -> read(LOCAL.replace("finality:", "feedSessions: 2\n    finality:")))
+                .hasMessageContainingAll("venues.alder", "each of the 3 routers");
 
-assertThat(read(LOCAL.replace("finality:", "sessions: 2\n    feedSessions: 3\n    finality:")).venues()).hasSize(1);
-}
+        assertThat(read(LOCAL.replace("finality:", "sessions: 2\n    feedSessions: 3\n    finality:"))
+                        .venues())
+                .hasSize(1);
+    }
 
-@ParameterizedTest
-@CsvSource({"unmounted, is not a folder", "/dev/shm, is in memory", "., Next: mount a second device"})
-void aLastingWitnessNeedsADeviceOfItsOwn(String place, String complaint) throws IOException {
-RouterConfig config = read(LOCAL + "lastingWitnessDir: " + place + "\n");
+    @ParameterizedTest
+    @CsvSource({"unmounted, is not a folder", "/dev/shm, is in memory", "., Next: mount a second device"})
+    void aLastingWitnessNeedsADeviceOfItsOwn(String place, String complaint) throws IOException {
+        RouterConfig config = read(LOCAL + "lastingWitnessDir: " + place + "\n");
 
-assertThatThrownBy(() -> config.requireLastingWitnessApart(0)).hasMessageContainingAll("lastingWitnessDir", complaint);
-}
+        assertThatThrownBy(() -> config.requireLastingWitnessApart(0))
+                .hasMessageContainingAll("lastingWitnessDir", complaint);
+    }
 
-@Test
+    @Test
     void onlyARouterReadsAVenuesPasswordAndNeverShowsIt() throws IOException {
         RouterConfig config = read(LOCAL.replace("finality:", "passwordFile: alder.password\n    finality:"));
         assertThatThrownBy(() -> config.settings(0)).hasMessageContaining("alder.password does not exist");
@@ -183,7 +188,15 @@ assertThatThrownBy(() -> config.requireLastingWitnessApart(0)).hasMessageContain
     void aFileWrittenByCodeReadsBack() {
         Address any = new Address("127.0.0.1", 0);
         RouterEntry router = new RouterEntry(
-                new Address("127.0.0.1", 7100), new Address("127.0.0.1", 8100), any, "r0", null, null, null, false, null);
+                new Address("127.0.0.1", 7100),
+                new Address("127.0.0.1", 8100),
+                any,
+                "r0",
+                null,
+                null,
+                null,
+                false,
+                null);
         Map<String, Object> venue = Map.of("orders", any, "feed", any, "finality", "none", "fee", Map.of());
 
         RouterConfig config = RouterConfig.write(

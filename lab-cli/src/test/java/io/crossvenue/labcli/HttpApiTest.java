@@ -60,11 +60,11 @@ class HttpApiTest {
         api.call(204, operator, "cutLink", "{'router':0,'on':false}");
         api.call(204, operator, "isolateFromVenues", "{'on':false}");
         api.call(204, operator, "slowDown", "{'links':[{'delayMicros':0,'lostPerMillion':0}],'syncMicros':0}");
-api.call(204, operator, "skewClock", "{'skewMs':0}");
+        api.call(204, operator, "skewClock", "{'skewMs':0}");
         api.call(202, operator, "vouchWithout", "{'router':0}");
         api.call(204, operator, "waiveVenue", "", "alder");
         api.call(404, operator, "waiveVenue", "", "nowhere");
-        api.call(202, operator, "handOver", "");
+        api.call(202, operator, "handOver", "{}");
         api.call(200, operator, "getPlacement", "");
         api.call(409, operator, "changePlacement", "{'retire':9}");
         api.call(202, operator, "changePlacement", "{'replicas':3}");

@@ -1,6 +1,7 @@
 package io.crossvenue.platform;
 
 import java.util.random.RandomGenerator;
+
 /**
  * What a path does to the bytes of a TCP connection, each way. Drills and the simulator use it to stand in for distance
  * and for packet loss.
@@ -14,9 +15,9 @@ public record LinkQuality(long delayNs, double lossShare) {
     private static final long RETRANSMISSION_NS = 200_000_000;
 
     /** Writes that are further apart than this are taken to wait for their answers, so nothing follows a lost one. */
-private static final long STREAM_GAP_NS = 5_000_000;
+    private static final long STREAM_GAP_NS = 5_000_000;
 
-public static LinkQuality ofMillis(double delayMs, double lossShare) {
+    public static LinkQuality ofMillis(double delayMs, double lossShare) {
         return new LinkQuality(Math.round(delayMs * 1e6), lossShare);
     }
 

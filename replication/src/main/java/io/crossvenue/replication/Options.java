@@ -1,8 +1,8 @@
 package io.crossvenue.replication;
 
-import org.jspecify.annotations.Nullable;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How replicas keep time and store their logs.
@@ -13,7 +13,12 @@ import java.time.Duration;
  * @param sync whether the log is synced before it is acknowledged; false only to show that a power-cut test can fail
  * @param lastingWitnessDir where witnesses are synced in place of being kept in memory, or null
  */
-public record Options(int snapshotEntries, int segmentBytes, Duration electionTimeout, boolean sync, @Nullable Path lastingWitnessDir) {
+public record Options(
+        int snapshotEntries,
+        int segmentBytes,
+        Duration electionTimeout,
+        boolean sync,
+        @Nullable Path lastingWitnessDir) {
     public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null);
 
     public Options {
@@ -35,9 +40,11 @@ public record Options(int snapshotEntries, int segmentBytes, Duration electionTi
         return new Options(snapshotEntries, segmentBytes, timeout, sync, lastingWitnessDir);
     }
 
-    public Options withLastingWitnessDir(@Nullable Path folder) { return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, folder); }
+    public Options withLastingWitnessDir(@Nullable Path folder) {
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, folder);
+    }
 
-public Options withSync(boolean synced) {
+    public Options withSync(boolean synced) {
         return new Options(snapshotEntries, segmentBytes, electionTimeout, synced, lastingWitnessDir);
     }
 }

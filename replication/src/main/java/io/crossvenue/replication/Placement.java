@@ -20,11 +20,15 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
      * @param url where traders reach it; empty for one that the cluster was made with
      * @param zone names the routers that may fail together; empty if it is not known
      */
-public record Member(Address peer, String url, boolean retired, String zone) {
-public Member(Address peer, String url, boolean retired) { this(peer, url, retired, ""); }
+    public record Member(Address peer, String url, boolean retired, String zone) {
+        public Member(Address peer, String url, boolean retired) {
+            this(peer, url, retired, "");
+        }
 
-public Member in(String newZone) { return new Member(peer, url, retired, newZone); }
-}
+        public Member in(String newZone) {
+            return new Member(peer, url, retired, newZone);
+        }
+    }
 
     public Placement(long version, List<Member> routers, List<ShardPlacement> shards) {
         this(Lineage.of(version), routers, shards);
@@ -108,10 +112,16 @@ public Member in(String newZone) { return new Member(peer, url, retired, newZone
     }
 
     /** The routers with a higher number that share a shard with this one. */
-public List<Integer> partnersAbove(int router) {
-return IntStream.range(0, shards.size()).mapToObj(shard -> peersOf(shard, router)).flatMap(List::stream).filter(other -> other > router).distinct().toList(); }
+    public List<Integer> partnersAbove(int router) {
+        return IntStream.range(0, shards.size())
+                .mapToObj(shard -> peersOf(shard, router))
+                .flatMap(List::stream)
+                .filter(other -> other > router)
+                .distinct()
+                .toList();
+    }
 
-public boolean isMoving() {
+    public boolean isMoving() {
         return shards.stream().anyMatch(ShardPlacement::isMoving);
     }
 

@@ -23,8 +23,8 @@ public interface Replica {
     /** Asks the {@linkplain StateMachine#fitness fittest} caught-up follower to take over, if this replica leads. */
     void handOver();
 
-/** The same, but to that router if it keeps up. */
-void handOverTo(int successor);
+    /** The same, but to that router if it keeps up. */
+    void handOverTo(int successor);
 
     /** The same, to the next by rank that keeps up. So replicas that cannot lead do not pass the lead back and forth. */
     void passOn();

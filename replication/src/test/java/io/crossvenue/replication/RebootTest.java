@@ -1,18 +1,21 @@
 package io.crossvenue.replication;
 
-import io.crossvenue.virtual.Storage;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
+
+import io.crossvenue.virtual.Storage;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Router 2 of three is away, and router 1 reboots. The referee objects to any entry that is lost. */
 class RebootTest {
     private Cluster cluster = running(1, Cluster.SMALL);
 
     private static Cluster running(long seed, Options options) {
-        Cluster cluster = new Cluster(seed, 3, 1, 3, options).startAll().commit(50).warm();
+        Cluster cluster =
+                new Cluster(seed, 3, 1, 3, options).startAll().commit(50).warm();
         cluster.host(2).kill();
         return cluster.commit(10);
     }
@@ -25,7 +28,8 @@ class RebootTest {
             cluster.start(0);
             reboot(1);
 
-            assertThat(cluster.commit(10).count(ReplicationEvent.WITNESS_RETURNED)).isEqualTo(reboots);
+            assertThat(cluster.commit(10).count(ReplicationEvent.WITNESS_RETURNED))
+                    .isEqualTo(reboots);
         }
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.virtual;
 
-import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Connection;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ final class Endpoint implements Connection {
     private ByteBuffer gathered = ByteBuffer.allocate(0);
     private long unreadBytes;
     private long lastDispatchNs;
-private long lastArrivalNs;
+    private long lastArrivalNs;
     private long retryNs;
     private boolean readingPaused;
     private boolean closed;
@@ -152,9 +152,12 @@ private long lastArrivalNs;
     }
 
     private void dispatch(@Nullable ByteBuffer bytes) {
-        long pathNs = process.machine().qualityTo.getOrDefault(peer.process.machine(), LinkQuality.PERFECT).drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
-lastDispatchNs = world.nowNs();
-lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs() + pathNs);
+        long pathNs = process.machine()
+                .qualityTo
+                .getOrDefault(peer.process.machine(), LinkQuality.PERFECT)
+                .drawNs(world.random, Math.max(0, world.nowNs() - lastDispatchNs));
+        lastDispatchNs = world.nowNs();
+        lastArrivalNs = Math.max(lastArrivalNs, world.nowNs() + world.virtualNetwork.latencyNs() + pathNs);
         Piece piece = new Piece(lastArrivalNs, bytes);
         travelling.add(piece);
         unreadBytes += piece.size();

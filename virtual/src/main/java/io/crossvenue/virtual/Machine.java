@@ -1,10 +1,10 @@
 package io.crossvenue.virtual;
 
 import io.crossvenue.platform.LinkQuality;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A computer: its disk, its memory and its power. Processes come and go on it. */
 public final class Machine {
@@ -13,7 +13,7 @@ public final class Machine {
 
     final Map<Machine, LinkQuality> qualityTo = new HashMap<>();
 
-private final World world;
+    private final World world;
     private final String name;
     private final Storage disk;
     private final Storage memory;
@@ -70,9 +70,12 @@ private final World world;
     }
 
     /** Adds to the world's usual delay between the two, each way. It replaces what was set before. */
-public void setQualityTo(Machine other, LinkQuality quality) { qualityTo.put(other, quality); other.qualityTo.put(this, quality); }
+    public void setQualityTo(Machine other, LinkQuality quality) {
+        qualityTo.put(other, quality);
+        other.qualityTo.put(this, quality);
+    }
 
-/** Whether neither way between the two is cut. */
+    /** Whether neither way between the two is cut. */
     public boolean linkedTo(Machine other) {
         return !cutsTo.contains(other) && !other.cutsTo.contains(this);
     }

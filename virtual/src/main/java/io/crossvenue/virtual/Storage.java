@@ -1,6 +1,5 @@
 package io.crossvenue.virtual;
 
-import java.util.stream.Stream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -12,14 +11,16 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A machine's disk or memory: what it holds, what of that would survive a power cut, and the faults it can have. */
 public final class Storage {
     /** What is in this folder is in no {@link Image}, and is neither erased nor restored. */
-public static final Path SECOND_DEVICE = Path.of("/second-device");
+    public static final Path SECOND_DEVICE = Path.of("/second-device");
 
-/** What power cuts really did. */
+    /** What power cuts really did. */
     public enum PowerCut {
         LOST_DATA,
         UNDID_FOLDER_CHANGE
@@ -68,7 +69,7 @@ public static final Path SECOND_DEVICE = Path.of("/second-device");
     public Image copy() {
         Image image = new Image();
         files.forEach((path, content) -> image.files.put(path, content.copy()));
-image.files.keySet().removeIf(path -> path.startsWith(SECOND_DEVICE));
+        image.files.keySet().removeIf(path -> path.startsWith(SECOND_DEVICE));
         return image;
     }
 
@@ -80,8 +81,17 @@ image.files.keySet().removeIf(path -> path.startsWith(SECOND_DEVICE));
     }
 
     public void erase() {
-        Stream.of(files.keySet(), folders, syncedFiles.keySet()).forEach(paths -> paths.removeIf(path -> !path.startsWith(SECOND_DEVICE)));
-unsynced.removeIf(change -> !change.folder.startsWith(SECOND_DEVICE)); }
+        erase(path -> !path.startsWith(SECOND_DEVICE));
+    }
+
+    public void eraseSecondDevice() {
+        erase(path -> path.startsWith(SECOND_DEVICE));
+    }
+
+    private void erase(Predicate<Path> chosen) {
+        Stream.of(files.keySet(), folders, syncedFiles.keySet()).forEach(paths -> paths.removeIf(chosen));
+        unsynced.removeIf(change -> chosen.test(change.folder));
+    }
 
     /** Damages one byte of the file, before the zeros at its end. Returns false if there is none. */
     public boolean corrupt(Path file) {

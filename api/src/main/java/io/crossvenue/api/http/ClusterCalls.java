@@ -1,9 +1,5 @@
 package io.crossvenue.api.http;
 
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
-import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.json.DeskJson;
@@ -12,7 +8,11 @@ import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.metrics.LatencySeries;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.router.front.Front;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 final class ClusterCalls {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterCalls.class);
     private static final long SLOW_MICROS_MAX = TimeUnit.MINUTES.toMicros(1);
-private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
+    private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
 
     private final ApiThread apiThread;
     private final LocalRouter local;
@@ -47,8 +47,11 @@ private static final long SKEW_MILLIS_MAX = TimeUnit.DAYS.toMillis(3_650);
                                     reports.unreachable().entrySet(),
                                     (one, shard) ->
                                             one.number("shard", shard.getKey()).text("detail", shard.getValue()));
-                    out.list("zoneWarnings", front.knowsKeys() ? local.zoneWarnings() : List.<String>of(), (one, warning) -> one.text("detail", warning));
-if (!reports.heard().isEmpty()) {
+                    out.list(
+                            "zoneWarnings",
+                            front.knowsKeys() ? local.zoneWarnings() : List.<String>of(),
+                            (one, warning) -> one.text("detail", warning));
+                    if (!reports.heard().isEmpty()) {
                         DeskJson.kills(out, front.desk().kills());
                     }
                 }));
@@ -73,14 +76,29 @@ if (!reports.heard().isEmpty()) {
     }
 
     CompletableFuture<HttpAnswer> handOver(HttpCall call) {
-        if (call.saysNothing()) { local.handOver(); return HttpAnswer.empty(202).now(); }
-int to = call.body("to").count("to");
-return local.placement().thenApplyAsync(progress -> {
-Refusal.require(IntStream.range(0, local.shards()).anyMatch(shard -> progress.placement().peersOf(shard, local.id()).contains(to)), "to must be another router that shares a shard with router " + local.id());
-if (!local.hears(to)) { throw new Refusal(Refusal.Kind.CONFLICT, "router " + to + " is not in reach of router " + local.id()); }
-local.handOverTo(to);
-return HttpAnswer.empty(202);
-}, apiThread.loop());
+        if (call.saysNothing()) {
+            local.handOver();
+            return HttpAnswer.empty(202).now();
+        }
+        int to = call.body("to").count("to");
+        return local.placement()
+                .thenApplyAsync(
+                        progress -> {
+                            Refusal.require(
+                                    IntStream.range(0, local.shards())
+                                            .anyMatch(shard -> progress.placement()
+                                                    .peersOf(shard, local.id())
+                                                    .contains(to)),
+                                    "to must be another router that shares a shard with router " + local.id());
+                            if (!local.hears(to)) {
+                                throw new Refusal(
+                                        Refusal.Kind.CONFLICT,
+                                        "router " + to + " is not in reach of router " + local.id());
+                            }
+                            local.handOverTo(to);
+                            return HttpAnswer.empty(202);
+                        },
+                        apiThread.loop());
     }
 
     CompletableFuture<HttpAnswer> waive(HttpCall call) {
@@ -122,19 +140,25 @@ return HttpAnswer.empty(202);
     }
 
     CompletableFuture<HttpAnswer> slow(HttpCall call) {
-LocalRouter.FaultHooks hooks = hooks();
-JsonFields body = call.body("links", "syncMicros");
-LinkQuality venues = LinkQuality.PERFECT;
-Map<Integer, LinkQuality> routers = new HashMap<>();
-for (JsonFields link : body.objects("links", List.of("router", "delayMicros", "lostPerMillion"))) {
-LinkQuality quality = new LinkQuality(1_000 * link.whole("delayMicros", 0, SLOW_MICROS_MAX), (double) link.whole("lostPerMillion", 0, 1_000_000) / 1e6);
-if (link.has("router")) { routers.put(router(link), quality); } else { venues = quality; }
-}
-hooks.slow(venues, routers, 1_000 * body.whole("syncMicros", 0, SLOW_MICROS_MAX));
-return HttpAnswer.empty(204).now();
-}
+        LocalRouter.FaultHooks hooks = hooks();
+        JsonFields body = call.body("links", "syncMicros");
+        LinkQuality venues = LinkQuality.PERFECT;
+        Map<Integer, LinkQuality> routers = new HashMap<>();
+        for (JsonFields link : body.objects("links", List.of("router", "delayMicros", "lostPerMillion"))) {
+            LinkQuality quality = new LinkQuality(
+                    1_000 * link.whole("delayMicros", 0, SLOW_MICROS_MAX),
+                    (double) link.whole("lostPerMillion", 0, 1_000_000) / 1e6);
+            if (link.has("router")) {
+                routers.put(router(link), quality);
+            } else {
+                venues = quality;
+            }
+        }
+        hooks.slow(venues, routers, 1_000 * body.whole("syncMicros", 0, SLOW_MICROS_MAX));
+        return HttpAnswer.empty(204).now();
+    }
 
-private int router(JsonFields body) {
+    private int router(JsonFields body) {
         int id = body.count("router");
         Refusal.require(local.urls().containsKey(id), "router must be the id of one of this cluster's routers");
         return id;

@@ -90,13 +90,13 @@ final class HttpCall {
         return body(List.of(known));
     }
 
-    boolean saysNothing() { return body.toString().replaceAll("\\s", "").matches("|\\{}|null"); }
+    boolean saysNothing() {
+        return body.toString().replaceAll("\\s", "").matches("|\\{}|null");
+    }
 
-/** Throws a {@link Refusal} if the body says anything. */
+    /** Throws a {@link Refusal} if the body says anything. */
     HttpCall withoutBody() {
-        Refusal.require(
-                saysNothing(),
-                "this call takes no body, and would ignore the one that it has");
+        Refusal.require(saysNothing(), "this call takes no body, and would ignore the one that it has");
         return this;
     }
 

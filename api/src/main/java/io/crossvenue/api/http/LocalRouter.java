@@ -1,7 +1,7 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementKeeper;
@@ -51,14 +51,14 @@ public interface LocalRouter {
     CompletableFuture<PlacementKeeper.Progress> changePlacement(UnaryOperator<Placement> command);
 
     /** What an operator should know of how the replicas are spread over zones. */
-List<String> zoneWarnings();
+    List<String> zoneWarnings();
 
-/** Whether that router runs, as far as this one can tell. Any thread may call it. */
+    /** Whether that router runs, as far as this one can tell. Any thread may call it. */
     boolean hears(int router);
 
     void handOver();
 
-void handOverTo(int successor);
+    void handOverTo(int successor);
 
     /** If it accepts a loss of finished orders, the result waits until the desk has stopped trading. */
     CompletableFuture<Void> vouchWithout(int router);
@@ -83,6 +83,6 @@ void handOverTo(int successor);
 
         void skewClock(long millis);
 
-void slow(LinkQuality venues, Map<Integer, LinkQuality> routers, long syncNs);
+        void slow(LinkQuality venues, Map<Integer, LinkQuality> routers, long syncNs);
     }
 }

@@ -1,6 +1,5 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.json.JsonFields;
 import io.crossvenue.api.json.JsonOut;
@@ -10,6 +9,7 @@ import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.placement.PlacementKeeper.Progress;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.call.Timing;
 import java.util.List;
@@ -79,7 +79,10 @@ final class PlacementCalls {
 
     private UnaryOperator<Placement> command(JsonFields body) {
         Refusal.require(
-                Stream.of("add", "move", "retire", "replicas", "zones").filter(body::has).count() == 1,
+                Stream.of("add", "move", "retire", "replicas", "zones")
+                                .filter(body::has)
+                                .count()
+                        == 1,
                 "give one of add, move, retire, replicas and zones");
         if (body.has("add")) {
             SortedMap<Integer, Placement.Member> added = new TreeMap<>();
@@ -96,8 +99,11 @@ final class PlacementCalls {
             int router = body.count("retire");
             return placement -> PlacementPlanner.retire(placement, router);
         } else if (body.has("zones")) {
-List<String> zones = body.objects("zones", List.of("zone")).stream().map(PlacementCalls::zone).toList();
-return placement -> PlacementPlanner.setZones(placement, zones, local::hears); }
+            List<String> zones = body.objects("zones", List.of("zone")).stream()
+                    .map(PlacementCalls::zone)
+                    .toList();
+            return placement -> PlacementPlanner.setZones(placement, zones, local::hears);
+        }
         int replicas = body.count("replicas");
         return placement -> PlacementPlanner.setReplicas(placement, replicas);
     }
@@ -115,11 +121,11 @@ return placement -> PlacementPlanner.setZones(placement, zones, local::hears); }
     }
 
     private static String zone(JsonFields router) {
-Refusal.require(!router.has("zone") || Zones.isName(router.text("zone")), Zones.NAME_RULE);
-return router.has("zone") ? router.text("zone") : "";
-}
+        Refusal.require(!router.has("zone") || Zones.isName(router.text("zone")), Zones.NAME_RULE);
+        return router.has("zone") ? router.text("zone") : "";
+    }
 
-private void write(JsonOut out, Progress progress) {
+    private void write(JsonOut out, Progress progress) {
         Placement placement = progress.placement();
         out.number("version", placement.version())
                 .flag("moving", placement.isMoving())
@@ -127,7 +133,8 @@ private void write(JsonOut out, Progress progress) {
                         "routers",
                         numbers(placement.routers().size()),
                         (one, id) -> one.number("id", id)
-                                .textIfAny("zone", placement.routers().get(id).zone()).flag("retired", placement.routers().get(id).retired())
+                                .textIfAny("zone", placement.routers().get(id).zone())
+                                .flag("retired", placement.routers().get(id).retired())
                                 .numbers(
                                         "shards",
                                         numbers(placement.shards().size()).stream()

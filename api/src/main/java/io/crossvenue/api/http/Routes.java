@@ -255,7 +255,7 @@ final class Routes {
         operator(PUT, "/faults/cut", "cutLink", cluster::cutLink);
         operator(PUT, "/faults/venue-isolate", "isolateFromVenues", cluster::isolateFromVenues);
         operator(PUT, "/faults/slow", "slowDown", cluster::slow);
-operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
+        operator(PUT, "/faults/clock", "skewClock", cluster::skewClock);
     }
 
     private void open(StaticFiles files) {

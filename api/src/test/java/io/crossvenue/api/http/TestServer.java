@@ -1,6 +1,5 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.replication.placement.Zones;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
@@ -15,6 +14,7 @@ import io.crossvenue.platform.real.TlsProvider;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
@@ -182,16 +182,22 @@ final class TestServer implements LocalRouter, AutoCloseable {
         return placement();
     }
 
-    @Override public List<String> zoneWarnings() { return Zones.warnings(placement); }
+    @Override
+    public List<String> zoneWarnings() {
+        return Zones.warnings(placement);
+    }
 
-@Override
+    @Override
     public boolean hears(int router) {
         return true;
     }
 
-    @Override public void handOverTo(int successor) { handOver(); }
+    @Override
+    public void handOverTo(int successor) {
+        handOver();
+    }
 
-@Override
+    @Override
     public void handOver() {}
 
     @Override

@@ -1,6 +1,5 @@
 package io.crossvenue.client.admin;
 
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
@@ -8,6 +7,7 @@ import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -30,7 +30,8 @@ final class ClusterCommands {
                                     "Orders wait for these venues to list their children, or for 'admin waive'",
                                     shardsWith(health, "uncheckedVenues"),
                                     "shard venues=uncheckedVenues")
-                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail").section("Zones", health.path("zoneWarnings"), "detail")
+                            .section("Shards with no leader in reach", health.path("unreachable"), "shard detail")
+                            .section("Zones", health.path("zoneWarnings"), "detail")
                             .section(
                                     "Replicas",
                                     health.path("replicas"),
@@ -77,10 +78,16 @@ final class ClusterCommands {
         @Parameters(paramLabel = "ROUTER", description = "Its id.")
         int router;
 
-        @Option(names = "--to", paramLabel = "ROUTER", description = "The successor, wherever it has a replica that is caught up.")
-@Nullable Integer successor;
+        @Option(
+                names = "--to",
+                paramLabel = "ROUTER",
+                description = "The successor, wherever it has a replica that is caught up.")
+        @Nullable
+        Integer successor;
 
-@Override protected void run(ApiClient api) throws IOException, InterruptedException { api.only(router).call("POST", admin("handover"), successor == null ? null : body().put("to", successor));
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            api.only(router).call("POST", admin("handover"), successor == null ? null : body().put("to", successor));
             show(
                     body().put("router", router),
                     (out, asked) -> out.line(asked, "Router {router} is handing over; see 'admin health'."));

@@ -62,24 +62,31 @@ final class PlacementCommands {
     }
 
     /** A change that takes what it needs from the cluster's file. */
-abstract static class FromFile extends Change {
+    abstract static class FromFile extends Change {
         @Option(
                 names = "--config",
                 required = true,
                 paramLabel = "F",
                 description = "The cluster's file, which lists the routers.")
-        Path file = Path.of(""); }
+        Path file = Path.of("");
+    }
 
-@Command(name = "zones", description = "Take the routers' zones from the file, and spread each shard over them.")
-static final class SetZones extends FromFile {
-@Override ObjectNode request() {
-ObjectNode request = body();
-ArrayNode zones = request.putArray("zones");
-RouterConfig.read(file).routers().forEach(router -> zones.addObject().put("zone", router.zone()).removeNulls());
-return request;
-} }
+    @Command(name = "zones", description = "Take the routers' zones from the file, and spread each shard over them.")
+    static final class SetZones extends FromFile {
+        @Override
+        ObjectNode request() {
+            ObjectNode request = body();
+            ArrayNode zones = request.putArray("zones");
+            RouterConfig.read(file)
+                    .routers()
+                    .forEach(router ->
+                            zones.addObject().put("zone", router.zone()).removeNulls());
+            return request;
+        }
+    }
 
-@Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.") static final class Add extends FromFile {
+    @Command(name = "add-router", description = "Add routers to the cluster, and spread the replicas over all.")
+    static final class Add extends FromFile {
 
         @Parameters(paramLabel = "ROUTER", arity = "1..*", description = "Their ids.")
         List<Integer> routers = List.of();
@@ -92,7 +99,9 @@ return request;
             routers.forEach(id -> added.addObject()
                     .put("id", id)
                     .put("peer", config.peerOfAdded(id))
-                    .put("http", config.httpUrl(id)).put("zone", config.routers().get(id).zone()).removeNulls());
+                    .put("http", config.httpUrl(id))
+                    .put("zone", config.routers().get(id).zone())
+                    .removeNulls());
             return request;
         }
     }

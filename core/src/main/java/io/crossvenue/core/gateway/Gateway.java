@@ -331,8 +331,10 @@ public final class Gateway {
         return poller.scheduler.messagesPerSec();
     }
 
-/** One for each of the venue's limits, in the same order on every shard. */
-public List<LimitShare> limitShares() { return poller.scheduler.shares(); }
+    /** One for each of the venue's limits, in the same order on every shard. */
+    public List<LimitShare> limitShares() {
+        return poller.scheduler.shares();
+    }
 
     /** For a child proposed now. */
     public String fence(String symbol, boolean rests) {

@@ -1,7 +1,7 @@
 package io.crossvenue.core.gateway;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Time;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One of a venue's message limits, as a shard keeps to it. It starts at the configured rate, at least halves when the
@@ -48,13 +48,14 @@ final class LearnedLimit {
             sentThisSecond = 0;
         }
         growBack(nowNs);
-return bucket.has(keptShare, nowNs);
-}
+        return bucket.has(keptShare, nowNs);
+    }
 
-private void growBack(long nowNs) {
-long steps = (nowNs - changedNs) / STEP_NS;
+    private void growBack(long nowNs) {
+        long steps = (nowNs - changedNs) / STEP_NS;
         if (lowered() && steps > 0) {
-            change(perSec * StrictMath.pow(STEP_GROWTH, (double) steps), nowNs); }
+            change(perSec * StrictMath.pow(STEP_GROWTH, (double) steps), nowNs);
+        }
     }
 
     void take(double cost) {
@@ -63,9 +64,13 @@ long steps = (nowNs - changedNs) / STEP_NS;
     }
 
     /** Null while the venue's refusals have lowered the rate. */
-@Nullable TokenBucket bucketAtFullRate(long nowNs) { growBack(nowNs); return lowered() ? null : bucket; }
+    @Nullable
+    TokenBucket bucketAtFullRate(long nowNs) {
+        growBack(nowNs);
+        return lowered() ? null : bucket;
+    }
 
-double perSec() {
+    double perSec() {
         return perSec;
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.core.gateway;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * A shard's unspent part of one of a venue's limits, at one moment. Each shard earns an equal part, and can pass what it
  * has not spent to another. Messages are only ever moved, so no loss between shards can make them exceed the limit

@@ -1,6 +1,5 @@
 package io.crossvenue.core.gateway;
 
-import java.util.List;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.venue.MessageCosts;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -63,7 +63,7 @@ final class MessageScheduler {
 
     private final Time time;
     private final int shards;
-private final VenueHealth health;
+    private final VenueHealth health;
     private final TokenBucket trickle;
     private final Consumer<ChildWatch> sendCancel;
     private final QuerySender sendQuery;
@@ -115,7 +115,7 @@ private final VenueHealth health;
         this.queriesBackedUp = queriesBackedUp;
         this.time = time;
         this.shards = shards;
-this.health = health;
+        this.health = health;
         turnStartNs = time.nowNs();
         trickle = new TokenBucket(TRICKLE_PER_SEC, 1, 1, time.nowNs());
         this.sendCancel = sendCancel;
@@ -141,15 +141,23 @@ this.health = health;
     }
 
     /** Of the messages, and of the queries. */
-List<LimitShare> shares() {
-long now = time.nowNs();
-boolean asking = !urgent.isEmpty() || !sideQueries.isEmpty() || (!stuck.isEmpty() && stuckQueries.has(0, now)) || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
-return List.of(new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now), new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now)); }
+    List<LimitShare> shares() {
+        long now = time.nowNs();
+        boolean asking = !urgent.isEmpty()
+                || !sideQueries.isEmpty()
+                || (!stuck.isEmpty() && stuckQueries.has(0, now))
+                || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
+        return List.of(
+                new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now),
+                new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now));
+    }
 
-/** What this shard can count on when it is the only one that is pressed. */
-double queriesPerSec() { return shards * queries.perSec(); }
+    /** What this shard can count on when it is the only one that is pressed. */
+    double queriesPerSec() {
+        return shards * queries.perSec();
+    }
 
-/** Whether waiting children get their messages at the configured rate. */
+    /** Whether waiting children get their messages at the configured rate. */
     boolean steady() {
         return nothingAhead() && !messages.lowered();
     }
@@ -161,8 +169,6 @@ double queriesPerSec() { return shards * queries.perSec(); }
     double messagesPerSec() {
         return messages.configuredPerSec;
     }
-
-    
 
     /** Whether queries are so plentiful that some may be spent on a hunch. */
     boolean roomToSpare() {

@@ -35,20 +35,26 @@ public final class TokenBucket {
         tokens -= cost;
     }
 
-    double level(long nowNs) { fill(nowNs); return tokens / capacity; }
+    double level(long nowNs) {
+        fill(nowNs);
+        return tokens / capacity;
+    }
 
-/** Takes up to that share of the capacity, while {@link #has} stays true for the kept share, unless that is negative. Returns how many it took. */
-double withdraw(double share, double keptShare, long nowNs) {
-fill(nowNs);
-double kept = keptShare < 0 ? 0 : 1 + keptShare * (capacity - 1);
-double taken = Math.max(0, Math.min(share * capacity, tokens - kept));
-tokens -= taken;
-return taken;
-}
+    /** Takes up to that share of the capacity, while {@link #has} stays true for the kept share, unless that is negative. Returns how many it took. */
+    double withdraw(double share, double keptShare, long nowNs) {
+        fill(nowNs);
+        double kept = keptShare < 0 ? 0 : 1 + keptShare * (capacity - 1);
+        double taken = Math.max(0, Math.min(share * capacity, tokens - kept));
+        tokens -= taken;
+        return taken;
+    }
 
-void deposit(double more, long nowNs) { fill(nowNs); tokens = Math.min(capacity, tokens + more); }
+    void deposit(double more, long nowNs) {
+        fill(nowNs);
+        tokens = Math.min(capacity, tokens + more);
+    }
 
-void drain(long nowNs) {
+    void drain(long nowNs) {
         fill(nowNs);
         tokens = Math.min(tokens, 0);
     }

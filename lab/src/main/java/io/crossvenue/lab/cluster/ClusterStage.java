@@ -1,11 +1,10 @@
 package io.crossvenue.lab.cluster;
 
-import java.util.TreeMap;
-import io.crossvenue.lab.scenario.Slowness;
-import io.crossvenue.replication.Placement;
-import io.crossvenue.platform.LinkQuality;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.lab.scenario.ScenarioEvent;
+import io.crossvenue.lab.scenario.Slowness;
+import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.replication.Placement;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,7 +29,7 @@ final class ClusterStage extends VenueStage {
 
     private final LocalCluster cluster;
     private final Usage usage;
-private final Slowness slowness;
+    private final Slowness slowness;
     private final Consumer<String> say;
     private final List<InForce> inForce = new ArrayList<>();
 
@@ -42,8 +42,10 @@ private final Slowness slowness;
         this.cluster = cluster;
         this.usage = usage;
         this.say = say;
-slowness = new Slowness(cluster.scenario().cluster());
-if (cluster.scenario().cluster().zoneDelayMs() > 0) { allRouters().forEach(this::slow); }
+        slowness = new Slowness(cluster.scenario().cluster());
+        if (cluster.scenario().cluster().zoneDelayMs() > 0) {
+            allRouters().forEach(this::slow);
+        }
     }
 
     @Override
@@ -61,7 +63,7 @@ if (cluster.scenario().cluster().zoneDelayMs() > 0) { allRouters().forEach(this:
     @Override
     public Runnable strike(ScenarioEvent.AtRouters fault) {
         List<InForce> struck = new ArrayList<>();
-List<Runnable> speedUps = new ArrayList<>();
+        List<Runnable> speedUps = new ArrayList<>();
         guarded(() -> {
             int routers = cluster.scenario().cluster().routers();
             List<Integer> farEnds = fault.farEnds(routers, this::holderOf);
@@ -75,7 +77,7 @@ List<Runnable> speedUps = new ArrayList<>();
                 });
             }
             inForce.addAll(struck);
-struck.forEach(one -> speedUps.add(slowness.add(one.router, fault.fault(), fault.ms(), fault.loss())));
+            struck.forEach(one -> speedUps.add(slowness.add(one.router, fault.fault(), fault.ms(), fault.loss())));
             if (endsTheProcess(fault.fault())) {
                 usage.sampleThreads();
             }
@@ -90,7 +92,7 @@ struck.forEach(one -> speedUps.add(slowness.add(one.router, fault.fault(), fault
         });
         return () -> guarded(() -> {
             struck.forEach(inForce::remove);
-speedUps.forEach(Runnable::run);
+            speedUps.forEach(Runnable::run);
             struck.forEach(this::apply);
         });
     }
@@ -127,7 +129,9 @@ speedUps.forEach(Runnable::run);
 
     /** Waiting holds up the timetable, which alone can bring a majority back. So without one, it does not wait. */
     private List<Integer> holderOf(String role) {
-if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) { return cluster.scenario().cluster().routersIn(role, allRouters().size()); }
+        if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) {
+            return cluster.scenario().cluster().routersIn(role, allRouters().size());
+        }
         List<Integer> running = allRouters().stream()
                 .filter(router -> cluster.router(router).canAnswer())
                 .toList();
@@ -176,10 +180,11 @@ if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) { return cluster.scenario().c
                 yield on ? "cut off from the venues" : "reaches the venues again";
             }
             case SLOW_LINKS, SLOW_DISK -> {
-allRouters().forEach(this::slow);
-yield (on ? "has " : "no longer has ") + (kind == ScenarioEvent.Fault.SLOW_DISK ? "a slow disk" : "slow links");
-}
-case CLOCK_SKEW -> {
+                allRouters().forEach(this::slow);
+                yield (on ? "has " : "no longer has ")
+                        + (kind == ScenarioEvent.Fault.SLOW_DISK ? "a slow disk" : "slow links");
+            }
+            case CLOCK_SKEW -> {
                 long ms = on ? Math.round(faults.get(faults.size() - 1).ms()) : 0;
                 hook(router, "clock", Map.of("skewMs", ms));
                 yield ms == 0 ? "has the true time again" : "has its clock moved by " + ms + " ms";
@@ -187,26 +192,30 @@ case CLOCK_SKEW -> {
         };
         say.accept("router " + router + " " + happened);
         if (endsTheProcess(kind) && !on) {
-if (allRouters().stream().anyMatch(other -> !slowness.between(router, other).equals(LinkQuality.PERFECT))) { slow(router); }
+            if (allRouters().stream()
+                    .anyMatch(other -> !slowness.between(router, other).equals(LinkQuality.PERFECT))) {
+                slow(router);
+            }
             inForce.stream().filter(other -> other.router == router).forEach(this::apply);
         }
     }
 
     private void slow(int router) {
-List<Map<String, Long>> links = new ArrayList<>(List.of(link(slowness.toVenues(router))));
-for (int other : Placement.without(allRouters(), router)) {
-Map<String, Long> link = link(slowness.between(router, other));
-link.put("router", (long) other);
-links.add(link);
-}
-hook(router, "slow", Map.of("links", links, "syncMicros", slowness.syncNs(router) / 1_000));
-}
+        List<Map<String, Long>> links = new ArrayList<>(List.of(link(slowness.toVenues(router))));
+        for (int other : Placement.without(allRouters(), router)) {
+            Map<String, Long> link = link(slowness.between(router, other));
+            link.put("router", (long) other);
+            links.add(link);
+        }
+        hook(router, "slow", Map.of("links", links, "syncMicros", slowness.syncNs(router) / 1_000));
+    }
 
-private static Map<String, Long> link(LinkQuality quality) {
-return new TreeMap<>(Map.of("delayMicros", quality.delayNs() / 1_000, "lostPerMillion", Math.round(quality.lossShare() * 1e6)));
-}
+    private static Map<String, Long> link(LinkQuality quality) {
+        return new TreeMap<>(Map.of(
+                "delayMicros", quality.delayNs() / 1_000, "lostPerMillion", Math.round(quality.lossShare() * 1e6)));
+    }
 
-private void swapDisk(int router, ScenarioEvent.Disk disk) {
+    private void swapDisk(int router, ScenarioEvent.Disk disk) {
         if (disk == ScenarioEvent.Disk.EMPTY) {
             Folders.empty(cluster.folder().dataDir(router));
             say.accept("router " + router + " has an empty disk");

@@ -45,7 +45,8 @@ final class EventReader {
         return switch (item.path("do").asText()) {
             case "burst" -> binder.bind(item.without("do"), path, ScenarioEvent.Burst.class);
             case "rate" -> binder.bind(item.without("do"), path, ScenarioEvent.Rate.class);
-            case "kill", "stop", "pause", "cut", "isolate", "venueIsolate", "clockSkew", "slowLinks", "slowDisk" -> atRouters(item, path);
+            case "kill", "stop", "pause", "cut", "isolate", "venueIsolate", "clockSkew", "slowLinks", "slowDisk" ->
+                atRouters(item, path);
             case "placement" -> place(item, path);
             case "jump", "close" -> {
                 check(!item.has("venue"), path + ".venue", "is not a key of this event, which is at every venue");
@@ -100,8 +101,14 @@ final class EventReader {
                 numbers.stream().allMatch(router -> router < routers),
                 path,
                 "must be below " + routers + ", the number of routers");
-        check(words.stream().filter(word -> word.startsWith(ScenarioEvent.AtRouters.ZONE)).allMatch(zone -> !scenario.cluster().routersIn(zone, routers).isEmpty()), path, "must be one of the cluster's " + scenario.cluster().zones() + " zones, which are numbered from 0");
-check(
+        check(
+                words.stream()
+                        .filter(word -> word.startsWith(ScenarioEvent.AtRouters.ZONE))
+                        .allMatch(zone ->
+                                !scenario.cluster().routersIn(zone, routers).isEmpty()),
+                path,
+                "must be one of the cluster's " + scenario.cluster().zones() + " zones, which are numbered from 0");
+        check(
                 !words.contains(ScenarioEvent.AtRouters.FOLLOWER)
                         || scenario.cluster().replicasOfEachShard() > 1,
                 path,

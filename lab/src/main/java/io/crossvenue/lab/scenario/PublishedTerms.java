@@ -44,7 +44,9 @@ public final class PublishedTerms {
                         : null,
                 null,
                 null,
-                venue.sizeStep(), venue.sessions(), venue.sessions());
+                venue.sizeStep(),
+                venue.sessions(),
+                venue.sessions());
     }
 
     private static @Nullable Integer whole(@Nullable Double perSec) {

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.scenario;
 
-import java.util.stream.IntStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -181,30 +181,44 @@ public record Scenario(
      * @param zones how many the routers are in, or 0 if they name none
      * @param zoneDelayMs one way, between routers of different zones
      */
-    public record Cluster(int routers, int shards, @Nullable Integer replicas, boolean tls, int spares, int zones, double zoneDelayMs) {
+    public record Cluster(
+            int routers,
+            int shards,
+            @Nullable Integer replicas,
+            boolean tls,
+            int spares,
+            int zones,
+            double zoneDelayMs) {
         public Cluster {
             Bounds.within("routers", routers, 1, 64);
             Bounds.within("shards", shards, 1, 1024);
             Bounds.within("spares", spares, 0, routers - 1);
-Bounds.within("zones", zones, 0, routers - spares);
-Bounds.within("zoneDelayMs", zoneDelayMs, 0, zones > 1 ? 1_000 : 0);
+            Bounds.within("zones", zones, 0, routers - spares);
+            Bounds.within("zoneDelayMs", zoneDelayMs, 0, zones > 1 ? 1_000 : 0);
             Bounds.require(
                     replicas == null || (replicas >= 1 && replicas % 2 == 1 && replicas <= routers - spares),
                     "replicas must be odd and at most the " + (routers - spares) + " routers, not " + replicas);
         }
 
         /** The first routers are numbered zone by zone, and later ones go to the zones in turn. Empty if there are none. */
-public String zoneOf(int router) {
-return zones == 0 ? "" : "zone-" + (router < founders() ? router * zones / founders() : (router - founders()) % zones);
-}
+        public String zoneOf(int router) {
+            return zones == 0
+                    ? ""
+                    : "zone-" + (router < founders() ? router * zones / founders() : (router - founders()) % zones);
+        }
 
-public List<Integer> routersIn(String zone, int count) {
-return IntStream.range(0, count).filter(router -> zoneOf(router).equals(zone)).boxed().toList();
-}
+        public List<Integer> routersIn(String zone, int count) {
+            return IntStream.range(0, count)
+                    .filter(router -> zoneOf(router).equals(zone))
+                    .boxed()
+                    .toList();
+        }
 
-public double delayMsBetween(int router, int other) { return zoneOf(router).equals(zoneOf(other)) ? 0 : zoneDelayMs; }
+        public double delayMsBetween(int router, int other) {
+            return zoneOf(router).equals(zoneOf(other)) ? 0 : zoneDelayMs;
+        }
 
-public int replicasOfEachShard() {
+        public int replicasOfEachShard() {
             if (replicas != null) {
                 return replicas;
             }

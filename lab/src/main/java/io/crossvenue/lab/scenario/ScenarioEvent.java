@@ -85,10 +85,12 @@ public sealed interface ScenarioEvent {
             @Nullable Double forSec,
             Disk disk,
             boolean reboot,
-            double ms, double loss) implements ScenarioEvent {
+            double ms,
+            double loss)
+            implements ScenarioEvent {
         public static final String LEADER = "leader";
         public static final String FOLLOWER = "follower";
-public static final String ZONE = "zone-";
+        public static final String ZONE = "zone-";
 
         public AtRouters {
             checkRouters("target", target);
@@ -102,10 +104,12 @@ public static final String ZONE = "zone-";
             Bounds.require(disk == null || disk == Disk.KEPT || fault == Fault.KILL, "disk is only for kill");
             Bounds.require(!reboot || fault == Fault.KILL, "reboot is only for kill");
             boolean slows = fault == Fault.SLOW_LINKS || fault == Fault.SLOW_DISK;
-Bounds.require(ms == 0 || slows || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew, slowLinks and slowDisk"); Bounds.within("ms", ms, slows ? 0 : -1e11, slows ? 10_000 : 1e11);
-Bounds.require(loss == 0 || fault == Fault.SLOW_LINKS, "loss is only for slowLinks");
-Bounds.within("loss", loss, 0, 1);
-Bounds.require(!slows || ms > 0 || loss > 0, "ms is missing");
+            Bounds.require(
+                    ms == 0 || slows || fault == Fault.CLOCK_SKEW, "ms is only for clockSkew, slowLinks and slowDisk");
+            Bounds.within("ms", ms, slows ? 0 : -1e11, slows ? 10_000 : 1e11);
+            Bounds.require(loss == 0 || fault == Fault.SLOW_LINKS, "loss is only for slowLinks");
+            Bounds.within("loss", loss, 0, 1);
+            Bounds.require(!slows || ms > 0 || loss > 0, "ms is missing");
             disk = Objects.requireNonNullElse(disk, Disk.KEPT);
         }
 
@@ -123,7 +127,10 @@ Bounds.require(!slows || ms > 0 || loss > 0, "ms is missing");
             return switch (words.get(0)) {
                 case ALL -> IntStream.range(0, count).boxed().toList();
                 case LEADER, FOLLOWER -> holder.apply(words.get(0));
-                default -> words.get(0).startsWith(ZONE) ? holder.apply(words.get(0)) : words.stream().map(Integer::valueOf).distinct().toList();
+                default ->
+                    words.get(0).startsWith(ZONE)
+                            ? holder.apply(words.get(0))
+                            : words.stream().map(Integer::valueOf).distinct().toList();
             };
         }
 
@@ -195,7 +202,11 @@ Bounds.require(!slows || ms > 0 || loss > 0, "ms is missing");
         @JsonProperty("venueIsolate")
         VENUE_ISOLATE,
         @JsonProperty("clockSkew")
-        CLOCK_SKEW, @JsonProperty("slowLinks") SLOW_LINKS, @JsonProperty("slowDisk") SLOW_DISK
+        CLOCK_SKEW,
+        @JsonProperty("slowLinks")
+        SLOW_LINKS,
+        @JsonProperty("slowDisk")
+        SLOW_DISK
     }
 
     /** A killed router's data folder. {@code OLD} is the folder as it was when the warm-up ended. */

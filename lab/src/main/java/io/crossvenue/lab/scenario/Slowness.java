@@ -1,8 +1,9 @@
 package io.crossvenue.lab.scenario;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.crossvenue.platform.LinkQuality;
+import java.util.ArrayList;
+import java.util.List;
+
 /** How slow each path and disk is, given a cluster's zones and the faults in force. */
 public final class Slowness {
     private final Scenario.Cluster cluster;
@@ -22,7 +23,9 @@ public final class Slowness {
     }
 
     public LinkQuality between(int router, int other) {
-        return LinkQuality.ofMillis(cluster.delayMsBetween(router, other), 0).then(toVenues(router)).then(toVenues(other));
+        return LinkQuality.ofMillis(cluster.delayMsBetween(router, other), 0)
+                .then(toVenues(router))
+                .then(toVenues(other));
     }
 
     public LinkQuality toVenues(int router) {
@@ -34,6 +37,9 @@ public final class Slowness {
     }
 
     private LinkQuality sum(int router, ScenarioEvent.Fault kind) {
-        return inForce.stream().filter(each -> each.router == router && each.kind == kind).map(Struck::by).reduce(LinkQuality.PERFECT, LinkQuality::then);
+        return inForce.stream()
+                .filter(each -> each.router == router && each.kind == kind)
+                .map(Struck::by)
+                .reduce(LinkQuality.PERFECT, LinkQuality::then);
     }
 }

@@ -233,7 +233,9 @@ final class Growth {
             return placement -> PlacementPlanner.setReplicas(placement, replicas);
         }
         SortedMap<Integer, Placement.Member> added = new TreeMap<>();
-        command.add().forEach(id -> added.put(id, new Placement.Member(cluster.addressOfAdded(id), "", false, cluster.zoneOf(id))));
+        command.add()
+                .forEach(id ->
+                        added.put(id, new Placement.Member(cluster.addressOfAdded(id), "", false, cluster.zoneOf(id))));
         return placement -> PlacementPlanner.add(placement, added, keeper::hears);
     }
 

@@ -33,7 +33,11 @@ final class RareFaults {
         MACHINE_REPLACED,
         OLD_MACHINE_BACK,
         ROUTER_OF_ANOTHER_CLUSTER,
-        CUT_FROM_EVERY_VENUE, SLOW_LINKS, ZONE_LOST, REBOOT_BESIDE_A_CRASH, STALL_IN_A_BURST,
+        CUT_FROM_EVERY_VENUE,
+        SLOW_LINKS,
+        ZONE_LOST,
+        REBOOT_BESIDE_A_CRASH,
+        STALL_IN_A_BURST,
         SHORT_OF_CPU,
         RETENTION_LOWERED,
         CLUSTER_RESTORED,
@@ -69,9 +73,11 @@ final class RareFaults {
         perhaps(0.15, this::replaceMachine);
         perhaps(0.05, this::startStranger);
         perhaps(0.1, this::cutFromEveryVenue);
-perhaps(0.3, this::loseAZone);
-perhaps(0.1, this::rebootBesideACrash);
-if (random.nextDouble() < 0.1) { slowALeadersLinks(); }
+        perhaps(0.3, this::loseAZone);
+        perhaps(0.1, this::rebootBesideACrash);
+        if (random.nextDouble() < 0.1) {
+            slowALeadersLinks();
+        }
         perhaps(0.05, this::starve);
         if (setup.burst()) {
             world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
@@ -147,31 +153,41 @@ if (random.nextDouble() < 0.1) { slowALeadersLinks(); }
     }
 
     private void rebootBesideACrash() {
-SimRouter away = anyRouter();
-SimRouter rebooted = anyRouter();
-long forNs = withinNs(6_000);
-tell(Upheaval.REBOOT_BESIDE_A_CRASH, rebooted.machine() + ", with " + away.machine() + " down for " + forNs / MILLIS + " ms");
-world.schedule(forNs, away.kill());
-world.schedule(forNs / 10, () -> world.schedule(forNs / 2, SimCluster.both(() -> rebooted.powerOff().run(), rebooted.stop())));
-}
+        SimRouter away = anyRouter();
+        SimRouter rebooted = anyRouter();
+        long forNs = withinNs(6_000);
+        tell(
+                Upheaval.REBOOT_BESIDE_A_CRASH,
+                rebooted.machine() + ", with " + away.machine() + " down for " + forNs / MILLIS + " ms");
+        world.schedule(forNs, away.kill());
+        world.schedule(
+                forNs / 10,
+                () -> world.schedule(
+                        forNs / 2, SimCluster.both(() -> rebooted.powerOff().run(), rebooted.stop())));
+    }
 
-private void loseAZone() {
-String zone = cluster.zoneOf(random.nextInt(cluster.routers.size()));
-if (!zone.isEmpty()) {
-long forNs = withinNs(4_000);
-tell(Upheaval.ZONE_LOST, zone + " for " + forNs / MILLIS + " ms");
-world.schedule(forNs, SimCluster.each(setup.scenario().cluster().routersIn(zone, cluster.routers.size()), router -> cluster.routers.get(router).powerOff()));
-} }
+    private void loseAZone() {
+        String zone = cluster.zoneOf(random.nextInt(cluster.routers.size()));
+        if (!zone.isEmpty()) {
+            long forNs = withinNs(4_000);
+            tell(Upheaval.ZONE_LOST, zone + " for " + forNs / MILLIS + " ms");
+            world.schedule(
+                    forNs,
+                    SimCluster.each(
+                            setup.scenario().cluster().routersIn(zone, cluster.routers.size()),
+                            router -> cluster.routers.get(router).powerOff()));
+        }
+    }
 
-/** For the whole run, since the lead moves only after seconds of it. */
-private void slowALeadersLinks() {
-SimRouter leader = cluster.leader(0);
-int ms = random.nextInt(2, 6);
-tell(Upheaval.SLOW_LINKS, leader.machine() + " by " + ms + " ms");
-world.schedule(endNs - startNs, cluster.slowLinks(leader, ms, 0));
-}
+    /** For the whole run, since the lead moves only after seconds of it. */
+    private void slowALeadersLinks() {
+        SimRouter leader = cluster.leader(0);
+        int ms = random.nextInt(2, 6);
+        tell(Upheaval.SLOW_LINKS, leader.machine() + " by " + ms + " ms");
+        world.schedule(endNs - startNs, cluster.slowLinks(leader, ms, 0));
+    }
 
-private void cutFromEveryVenue() {
+    private void cutFromEveryVenue() {
         SimRouter leader = cluster.leader(random.nextInt(cluster.membership().shards()));
         long forNs = withinNs(8_000);
         tell(Upheaval.CUT_FROM_EVERY_VENUE, leader.machine() + " for " + forNs / MILLIS + " ms");

@@ -81,6 +81,8 @@ final class Restore {
         checker.historyGivenUp();
         Storage.Image abandoned = returning.machine().disk().copy();
         backups.forEach((machine, image) -> machine.disk().restore(image));
+        // This is the restore that nothing shows. A lasting witness would, and the cluster would wait for an operator.
+        cluster.routers.forEach(router -> router.machine().disk().eraseSecondDevice());
         restart.run();
         world.runFor(WATCH);
 

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.virtual.Storage;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
@@ -16,6 +15,7 @@ import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.virtual.Conditions;
 import io.crossvenue.virtual.Delay;
+import io.crossvenue.virtual.Storage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +56,9 @@ public final class SetupGenerator {
                 .noneMatch(event -> event instanceof ScenarioEvent.AtRouters || event instanceof ScenarioEvent.Place)) {
             int[] cluster = CLUSTERS[random.nextInt(CLUSTERS.length)];
             sets.add("cluster={routers: " + cluster[0] + ", replicas: " + cluster[1] + ", shards: " + cluster[2] + "}");
-if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) { sets.add("cluster.zones=3"); }
+            if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) {
+                sets.add("cluster.zones=3");
+            }
         }
         Faults raised = Faults.NONE;
         for (Fault fault : Fault.OF_MESSAGES) {
@@ -78,8 +80,10 @@ if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) { sets.add(
         Options replication = Options.DEFAULT
                 .withSnapshotEntries(pick(20, 100, 500, 50_000))
                 .withSegmentBytes(pick(4 << 10, 32 << 10, 256 << 10));
-        if (new SplittableRandom(seed ^ "lasting".hashCode()).nextInt(6) == 0) { replication = replication.withLastingWitnessDir(Storage.SECOND_DEVICE); }
-Conditions conditions = conditions();
+        if (new SplittableRandom(seed ^ "lasting".hashCode()).nextInt(6) == 0) {
+            replication = replication.withLastingWitnessDir(Storage.SECOND_DEVICE);
+        }
+        Conditions conditions = conditions();
         long keepInMemoryMillis = pick(0, 0, 200, 5_000);
         ArchiveOptions archive = random.nextDouble() < 0.15
                 ? ArchiveOptions.DEFAULT.withQueues(pick(1, 5, 20), pick(1, 2, 8))

@@ -1,8 +1,5 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.replication.placement.PlacementPlanner;
-import io.crossvenue.lab.scenario.Slowness;
-import io.crossvenue.virtual.Delay;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
@@ -11,13 +8,16 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
+import io.crossvenue.lab.scenario.Slowness;
 import io.crossvenue.lab.scenario.Timetable;
 import io.crossvenue.platform.Address;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.node.Replication;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.config.VenueEvent;
+import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.VirtualHost;
@@ -52,7 +52,7 @@ final class SimCluster implements Timetable.Stage {
     private final Setup setup;
     private final InvariantChecker checker;
     private final Membership membership;
-private final Slowness slowness;
+    private final Slowness slowness;
     private final Map<SimRouter, Storage.Image> disksAfterWarmup = new HashMap<>();
     private Placement placement;
 
@@ -68,14 +68,14 @@ private final Slowness slowness;
                 .toList();
         membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
         placement = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
-slowness = new Slowness(shape);
+        slowness = new Slowness(shape);
         growth = new Growth(world, this, scenario.seed(), story);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
             routers.add(create(identity, memberAt(id, peers.get(id).host())));
         }
         setPaths();
-routers.forEach(SimRouter::start);
+        routers.forEach(SimRouter::start);
     }
 
     static Trader trader(String name) {
@@ -120,7 +120,7 @@ routers.forEach(SimRouter::start);
         if (id == routers.size()) {
             SimRouter added = onMachine(memberAt(id, "router" + id));
             routers.add(added);
-setPaths();
+            setPaths();
             added.start();
         }
         return new Address(routers.get(id).machine().name(), 1);
@@ -164,25 +164,34 @@ setPaths();
         return () -> world.heal(from, to);
     }
 
-    String zoneOf(int router) { return setup.scenario().cluster().zoneOf(router); }
+    String zoneOf(int router) {
+        return setup.scenario().cluster().zoneOf(router);
+    }
 
-private List<String> zones() { return IntStream.range(0, membership.founders()).mapToObj(this::zoneOf).toList(); }
+    private List<String> zones() {
+        return IntStream.range(0, membership.founders()).mapToObj(this::zoneOf).toList();
+    }
 
-/** Slows the router's paths to the other routers and to the venues. Returns what undoes it. */
-Runnable slowLinks(SimRouter router, double ms, double loss) {
-Runnable undo = slowness.add(routers.indexOf(router), ScenarioEvent.Fault.SLOW_LINKS, ms, loss);
-setPaths();
-return both(undo, this::setPaths);
-}
+    /** Slows the router's paths to the other routers and to the venues. Returns what undoes it. */
+    Runnable slowLinks(SimRouter router, double ms, double loss) {
+        Runnable undo = slowness.add(routers.indexOf(router), ScenarioEvent.Fault.SLOW_LINKS, ms, loss);
+        setPaths();
+        return both(undo, this::setPaths);
+    }
 
-private void setPaths() {
-for (int id = 0; id < routers.size(); id++) {
-Machine machine = routers.get(id).machine();
-for (Machine venue : venues.machines()) { machine.setQualityTo(venue, slowness.toVenues(id)); }
-for (int other = 0; other < id; other++) { machine.setQualityTo(routers.get(other).machine(), slowness.between(id, other)); }
-} }
+    private void setPaths() {
+        for (int id = 0; id < routers.size(); id++) {
+            Machine machine = routers.get(id).machine();
+            for (Machine venue : venues.machines()) {
+                machine.setQualityTo(venue, slowness.toVenues(id));
+            }
+            for (int other = 0; other < id; other++) {
+                machine.setQualityTo(routers.get(other).machine(), slowness.between(id, other));
+            }
+        }
+    }
 
-Runnable isolate(SimRouter router) {
+    Runnable isolate(SimRouter router) {
         return cutFrom(router, routers);
     }
 
@@ -228,12 +237,12 @@ Runnable isolate(SimRouter router) {
             case ISOLATE -> isolate(router);
             case VENUE_ISOLATE -> each(venues.machines(), venue -> partition(router.machine(), venue));
             case SLOW_LINKS -> slowLinks(router, fault.ms(), fault.loss());
-case SLOW_DISK -> {
-Storage disk = router.machine().disk();
-disk.setSyncDelay(Delay.micros(Math.round(fault.ms() * 1e3), Math.round(fault.ms() * 1e3)));
-yield () -> disk.setSyncDelay(null);
-}
-case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
+            case SLOW_DISK -> {
+                Storage disk = router.machine().disk();
+                disk.setSyncDelay(Delay.micros(Math.round(fault.ms() * 1e3), Math.round(fault.ms() * 1e3)));
+                yield () -> disk.setSyncDelay(null);
+            }
+            case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
         });
     }
 
@@ -299,7 +308,9 @@ case CLOCK_SKEW -> router.skew(Math.round(fault.ms()));
     }
 
     private List<Integer> holderOf(String role) {
-if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) { return setup.scenario().cluster().routersIn(role, routers.size()); }
+        if (role.startsWith(ScenarioEvent.AtRouters.ZONE)) {
+            return setup.scenario().cluster().routersIn(role, routers.size());
+        }
         int shard = OrderIds.shardOfContract(Scenario.contractName(0), membership.shards());
         SimRouter leader = leader(shard);
         return replicasOf(shard).stream()

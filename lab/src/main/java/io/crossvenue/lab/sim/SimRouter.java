@@ -195,7 +195,9 @@ final class SimRouter {
             if (!stopping.host.alive()) {
                 return;
             }
-            if (othersLead.getNow(false) || world.nowNs() >= deadlineNs) { endOnceDone(stopping, stopping.router.depositWitnesses(), world.nowNs() + HANDOVER_NS); } else {
+            if (othersLead.getNow(false) || world.nowNs() >= deadlineNs) {
+                endOnceDone(stopping, stopping.router.depositWitnesses(), world.nowNs() + HANDOVER_NS);
+            } else {
                 stopping.router.handOver();
                 endOnceOthersLead(stopping, deadlineNs);
             }
@@ -203,10 +205,16 @@ final class SimRouter {
     }
 
     private void endOnceDone(Incarnation stopping, CompletableFuture<Void> step, long deadlineNs) {
-world.schedule(HANDOVER_POLL_NS, () -> { if (step.isDone() || world.nowNs() >= deadlineNs) { stopping.host.kill(); } else { endOnceDone(stopping, step, deadlineNs); } });
-}
+        world.schedule(HANDOVER_POLL_NS, () -> {
+            if (step.isDone() || world.nowNs() >= deadlineNs) {
+                stopping.host.kill();
+            } else {
+                endOnceDone(stopping, step, deadlineNs);
+            }
+        });
+    }
 
-private Runnable hold() {
+    private Runnable hold() {
         holds++;
         return () -> {
             holds--;

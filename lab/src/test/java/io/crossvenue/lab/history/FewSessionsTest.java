@@ -1,10 +1,12 @@
 package io.crossvenue.lab.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.venue.runtime.VenueBranch;
 import java.util.Map;
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 /** Four shards at a venue that gives the account three sessions, which the desk has not been told. */
 class FewSessionsTest {
     private final Routers routers = Routers.sharded(1, 4);
@@ -18,7 +20,10 @@ class FewSessionsTest {
         routers.runFor(10_000);
 
         assertThat(routers.count(VenueBranch.LOGON_REFUSED) - refused).isBetween(1L, 3L);
-        assertThat(IntStream.range(0, 4).boxed().flatMap(shard -> routers.ask(front -> front.health(shard)).alerts().stream()))
-                .anySatisfy(alert -> assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
+        assertThat(IntStream.range(0, 4)
+                        .boxed()
+                        .flatMap(shard -> routers.ask(front -> front.health(shard)).alerts().stream()))
+                .anySatisfy(alert ->
+                        assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
     }
 }

@@ -1,13 +1,15 @@
 package io.crossvenue.lab.history;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Note;
+import io.crossvenue.platform.LinkQuality;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.Test;
-import io.crossvenue.core.order.Note;
-import java.util.List;
-import io.crossvenue.platform.LinkQuality;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
+
 class QuickestLeaderTest {
     private Routers routers = Routers.trading(1);
     private Routers.Node first = routers.leader();
@@ -25,7 +27,10 @@ class QuickestLeaderTest {
 
         assertThat(routers.leader().status().term()).isEqualTo(term + 1);
         if (loss == 0) { // A lost heartbeat may bring an election first.
-            assertThat(alerts()).singleElement().asString().contains("Router " + first.id + " hands over to a quicker router");
+            assertThat(alerts())
+                    .singleElement()
+                    .asString()
+                    .contains("Router " + first.id + " hands over to a quicker router");
         }
     }
 

@@ -1,8 +1,8 @@
 package io.crossvenue.lab.history;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.core.Refusal;
@@ -233,13 +233,13 @@ final class Routers {
 
     /** The desk is not told. */
     /** Restarts the venue with other settings, given as in its file. */
-void restartVenueWith(Map<String, ?> keys) {
-venueHost.kill();
-venueHost = venueHost.machine().start();
-venue = openVenue("alder", venueHost, new ObjectMapper().convertValue(keys, VenueSettings.class));
-}
+    void restartVenueWith(Map<String, ?> keys) {
+        venueHost.kill();
+        venueHost = venueHost.machine().start();
+        venue = openVenue("alder", venueHost, new ObjectMapper().convertValue(keys, VenueSettings.class));
+    }
 
-void restartVenueAs(VenueSettings.Finality finality) {
+    void restartVenueAs(VenueSettings.Finality finality) {
         venueHost.kill();
         startVenue(finality);
         runFor(2_000);
@@ -252,9 +252,12 @@ void restartVenueAs(VenueSettings.Finality finality) {
     }
 
     private Venue openVenue(String name, Host host, VenueSettings.Finality finality) {
-        VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null); return openVenue(name, host, free); }
+        VenueSettings free = new VenueSettings(finality, null, null, null, 0, 0, null, null, null, false, 0, null);
+        return openVenue(name, host, free);
+    }
 
-private Venue openVenue(String name, Host host, VenueSettings terms) { return new Venue(
+    private Venue openVenue(String name, Host host, VenueSettings terms) {
+        return new Venue(
                 host,
                 new VenueConfig(
                         name,
@@ -269,7 +272,9 @@ private Venue openVenue(String name, Host host, VenueSettings terms) { return ne
                         null,
                         1,
                         0,
-                        null, terms, null));
+                        null,
+                        terms,
+                        null));
     }
 
     /** Alder's record so far. */

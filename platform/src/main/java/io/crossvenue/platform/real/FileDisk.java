@@ -1,7 +1,5 @@
 package io.crossvenue.platform.real;
 
-import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.atomic.AtomicLong;
 import io.crossvenue.platform.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +16,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
 /** The file system. */
@@ -29,16 +29,17 @@ final class FileDisk implements Disk {
     private static final Set<Object> LOCKED = ConcurrentHashMap.newKeySet();
 
     /** It is 0 except in a drill. */
-final AtomicLong syncDelayNs = new AtomicLong();
+    final AtomicLong syncDelayNs = new AtomicLong();
 
-@Override
+    @Override
     public OpenFile open(Path path) {
         createFolder(Objects.requireNonNull(path.toAbsolutePath().getParent()));
         try {
             return new OpenFile(
                     path,
                     FileChannel.open(
-                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE), syncDelayNs);
+                            path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                    syncDelayNs);
         } catch (IOException e) {
             throw failure("open", path, e);
         }
@@ -226,7 +227,7 @@ final AtomicLong syncDelayNs = new AtomicLong();
 
         @Override
         public void sync() {
-LockSupport.parkNanos(syncDelayNs.get());
+            LockSupport.parkNanos(syncDelayNs.get());
             try {
                 channel.force(false); // fdatasync, which covers a change of size too.
             } catch (IOException e) {

@@ -152,9 +152,11 @@ public final class RealHost implements Host, AutoCloseable {
     }
 
     /** For drills: makes each sync of a file take so much longer. */
-public void slowSyncs(long delayNs) { disk.syncDelayNs.set(delayNs); }
+    public void slowSyncs(long delayNs) {
+        disk.syncDelayNs.set(delayNs);
+    }
 
-/** Sets how far this process's wall clock is from the machine's. Monotonic time is untouched. */
+    /** Sets how far this process's wall clock is from the machine's. Monotonic time is untouched. */
     public void skewClock(long millis) {
         skewMicros = TimeUnit.MILLISECONDS.toMicros(millis);
     }

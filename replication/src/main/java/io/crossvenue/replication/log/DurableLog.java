@@ -1,6 +1,5 @@
 package io.crossvenue.replication.log;
 
-import java.util.function.LongConsumer;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Options;
 import io.crossvenue.replication.ReplicaGroup;
@@ -9,6 +8,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's end of the log. Writes return at once; whatever depends on them waits in {@link #whenDurable}. */
@@ -31,7 +31,7 @@ public final class DurableLog implements AutoCloseable {
     private long bytesAppended;
     private LogWriter.Progress synced = LogWriter.Progress.NONE;
     private LongConsumer onSyncTimed = tookNs -> {};
-private Consumer<Position> onSynced = position -> {};
+    private Consumer<Position> onSynced = position -> {};
 
     private record Waiter(long batches, Runnable task) {}
 
@@ -62,9 +62,11 @@ private Consumer<Position> onSynced = position -> {};
     }
 
     /** The listener hears how many nanoseconds each sync took. */
-public void onSyncTimed(LongConsumer listener) { onSyncTimed = listener; }
+    public void onSyncTimed(LongConsumer listener) {
+        onSyncTimed = listener;
+    }
 
-/** The generation in which this replica began to take part. */
+    /** The generation in which this replica began to take part. */
     public long generation() {
         return generation;
     }
@@ -156,7 +158,7 @@ public void onSyncTimed(LongConsumer listener) { onSyncTimed = listener; }
     private void synced(LogWriter.Progress progress) {
         if (progress.batches() > synced.batches()) {
             onSyncTimed.accept(loop.nowNs() - progressedAtNs);
-synced = progress;
+            synced = progress;
             progressedAtNs = loop.nowNs();
             waitedNs = 0;
             while (!waiters.isEmpty() && waiters.element().batches <= progress.batches()) {

@@ -1,11 +1,11 @@
 package io.crossvenue.replication.log;
 
-import java.util.Objects;
-import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.platform.Disk;
+import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.format.Seal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,9 +21,9 @@ public final class Witness implements AutoCloseable {
     private final Path path;
     private final Seal seal;
     private Disk device;
-private Path kept;
-private boolean named;
-private Disk.@Nullable File file;
+    private Path kept;
+    private boolean named;
+    private Disk.@Nullable File file;
 
     /** What a witness says. */
     public record Testimony(long generation, long serial, int term, int vote, Position last, long commitIndex) {
@@ -34,36 +34,50 @@ private Disk.@Nullable File file;
                     && stored.serial() >= serial;
         }
 
-public byte[] encode() { return BinaryFields.write(CONTENT_BYTES, this::write); }
+        public byte[] encode() {
+            return BinaryFields.write(CONTENT_BYTES, this::write);
+        }
 
-public static Testimony decode(byte[] bytes) { return BinaryFields.parse(ByteBuffer.wrap(bytes), Testimony::read); }
+        public static Testimony decode(byte[] bytes) {
+            return BinaryFields.parse(ByteBuffer.wrap(bytes), Testimony::read);
+        }
 
-private void write(ByteBuffer to) {
-last.write(to.putLong(generation).putLong(serial).putInt(term).putInt(vote));
-to.putLong(commitIndex);
-}
+        private void write(ByteBuffer to) {
+            last.write(to.putLong(generation).putLong(serial).putInt(term).putInt(vote));
+            to.putLong(commitIndex);
+        }
 
-private static Testimony read(ByteBuffer from) {
-return new Testimony(from.getLong(), from.getLong(), from.getInt(), from.getInt(), Position.read(from),
-from.hasRemaining() ? from.getLong() : 0); // The first release wrote no commit index.
-}
+        private static Testimony read(ByteBuffer from) {
+            return new Testimony(
+                    from.getLong(),
+                    from.getLong(),
+                    from.getInt(),
+                    from.getInt(),
+                    Position.read(from),
+                    from.hasRemaining() ? from.getLong() : 0); // The first release wrote no commit index.
+        }
     }
 
     public Witness(Disk memory, Path folder, String identity, int router, int shard) {
         String name = prefix(identity, router) + shard;
         this.memory = memory;
         this.path = folder.resolve(name);
-        this.seal = new Seal(MAGIC, name); device = memory; kept = path; }
+        this.seal = new Seal(MAGIC, name);
+        device = memory;
+        kept = path;
+    }
 
-/** Keeps it on a device that is never restored, and no longer in memory. Call it before any use. Its notes stay in memory. */
-public Witness lastingIn(Disk disk, Path folder) {
-memory.delete(path);
-device = disk;
-kept = folder.resolve(path.getFileName());
-return this;
-}
+    /** Keeps it on a device that is never restored, and no longer in memory. Call it before any use. Its notes stay in memory. */
+    public Witness lastingIn(Disk disk, Path folder) {
+        memory.delete(path);
+        device = disk;
+        kept = folder.resolve(path.getFileName());
+        return this;
+    }
 
-public boolean isLasting() { return !kept.equals(path); }
+    public boolean isLasting() {
+        return !kept.equals(path);
+    }
 
     public static void deleteAll(Disk memory, Path folder, String identity) {
         deleteStartingWith(memory, folder, prefix(identity));
@@ -84,13 +98,12 @@ public boolean isLasting() { return !kept.equals(path); }
         return new WitnessNote(memory, path.resolveSibling(path.getFileName() + "-" + kind));
     }
 
-    public void delete() { device.delete(kept);
+    public void delete() {
+        device.delete(kept);
     }
 
     public @Nullable Testimony read() {
-        return seal.open(
-                WholeFiles.read(device, kept),
-                Testimony::read);
+        return seal.open(WholeFiles.read(device, kept), Testimony::read);
     }
 
     /** Keeps what the witness knows, but stops it from vouching for any disk. */
@@ -101,9 +114,18 @@ public boolean isLasting() { return !kept.equals(path); }
         }
     }
 
-    public void write(Testimony testimony) { if (file == null) { file = device.open(kept); }
-file.write(ByteBuffer.wrap(seal.wrap(CONTENT_BYTES, testimony::write)), 0);
-if (isLasting()) { file.sync(); if (!named) { device.syncFolder(Objects.requireNonNull(kept.getParent())); named = true; } }
+    public void write(Testimony testimony) {
+        if (file == null) {
+            file = device.open(kept);
+        }
+        file.write(ByteBuffer.wrap(seal.wrap(CONTENT_BYTES, testimony::write)), 0);
+        if (isLasting()) {
+            file.sync();
+            if (!named) {
+                device.syncFolder(Objects.requireNonNull(kept.getParent()));
+                named = true;
+            }
+        }
     }
 
     @Override

@@ -1,8 +1,5 @@
 package io.crossvenue.replication.node;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.Optional;
-import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
@@ -29,6 +26,7 @@ import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Peers;
 import io.crossvenue.replication.peer.ShapeInquiry;
 import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.placement.PlacementPlanner;
 import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.recovery.Heir;
 import io.crossvenue.replication.recovery.Vouches;
@@ -37,9 +35,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -66,7 +66,7 @@ public final class Replication implements AutoCloseable {
     private final List<ShardReplica> replicas = new CopyOnWriteArrayList<>();
     private final List<Consumer<String>> awaitingIdentity = new ArrayList<>();
     private final AtomicLong quickestSyncNs = new AtomicLong(Long.MAX_VALUE);
-private volatile boolean cold;
+    private volatile boolean cold;
     private volatile @Nullable String cluster;
     private volatile @Nullable Identity latest;
     private volatile @Nullable Placement latestPlacement;
@@ -134,25 +134,27 @@ private volatile boolean cold;
      * @throws IllegalStateException if the folder already holds a router's data
      */
     public static void create(Disk disk, Path dataDir, String identity, Membership membership) {
-create(disk, dataDir, identity, membership, List.of());
-}
+        create(disk, dataDir, identity, membership, List.of());
+    }
 
-/** The same, with the replicas spread over the zones of the routers, which are given by number. */
-public static void create(Disk disk, Path dataDir, String identity, Membership membership, List<String> zones) {
-Optional<Placement> spread = PlacementPlanner.first(membership, zones);
-Placement placement = spread.orElseGet(membership::firstPlacement);
+    /** The same, with the replicas spread over the zones of the routers, which are given by number. */
+    public static void create(Disk disk, Path dataDir, String identity, Membership membership, List<String> zones) {
+        Optional<Placement> spread = PlacementPlanner.first(membership, zones);
+        Placement placement = spread.orElseGet(membership::firstPlacement);
         Identity first = new Identity(identity, 0, List.of());
         try (DataFolder folder = new DataFolder(disk, dataDir, membership)) {
             if (folder.holdsData()) {
                 throw new IllegalStateException(dataDir + " already holds a router's data");
             }
-            IntStream.range(0, membership.shards()).filter(shard -> placement.replicasOf(shard).contains(membership.self())).forEach(shard -> {
-                LogFormat format = new LogFormat(identity, shard, membership.replicas());
-                new LogFolder(disk, dataDir, shard, format)
-                        .install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0);
-            });
+            IntStream.range(0, membership.shards())
+                    .filter(shard -> placement.replicasOf(shard).contains(membership.self()))
+                    .forEach(shard -> {
+                        LogFormat format = new LogFormat(identity, shard, membership.replicas());
+                        new LogFolder(disk, dataDir, shard, format)
+                                .install(new ReplicaCopy(Snapshot.NONE, format.emptyLog()), 0);
+                    });
             spread.ifPresent(folder::write);
-folder.write(first);
+            folder.write(first);
         }
     }
 
@@ -193,9 +195,12 @@ folder.write(first);
     }
 
     /** The quickest sync of a log since the last call, which a busy thread cannot lengthen; 0 if there was none. */
-public long takeSyncNs() { long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE); return tookNs == Long.MAX_VALUE ? 0 : tookNs; }
+    public long takeSyncNs() {
+        long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE);
+        return tookNs == Long.MAX_VALUE ? 0 : tookNs;
+    }
 
-/** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
+    /** While its code is cold, this router asks for no shard back. It may still be elected. Any thread may call it. */
     public void setCold(boolean now) {
         cold = now;
     }
@@ -246,7 +251,8 @@ public long takeSyncNs() { long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE
                 new LogFolder(host.disk(), dataDir, shard, format(identity, shard)),
                 witness(identity, shard),
                 machine,
-                () -> cold, tookNs -> quickestSyncNs.accumulateAndGet(tookNs, Math::min));
+                () -> cold,
+                tookNs -> quickestSyncNs.accumulateAndGet(tookNs, Math::min));
         replicas.add(replica);
         replica.start();
         return replica;
@@ -263,19 +269,20 @@ public long takeSyncNs() { long tookNs = quickestSyncNs.getAndSet(Long.MAX_VALUE
 
     private Witness witness(String identity, int shard) {
         Witness witness = new Witness(host.memory(), witnessDir, identity, membership.self(), shard);
-Path lasting = options.lastingWitnessDir();
-return lasting == null ? witness : witness.lastingIn(host.disk(), lasting);
+        Path lasting = options.lastingWitnessDir();
+        return lasting == null ? witness : witness.lastingIn(host.disk(), lasting);
     }
 
     /**
-* For a planned stop, after the handover. Each replica that could not recover from a reboot leaves Raft for good, and
-* leaves its witness with a peer. Any thread may call it.
-*/
-public CompletableFuture<Void> depositWitnesses() {
-return CompletableFuture.allOf(replicas.stream().map(ShardReplica::depositWitness).toArray(CompletableFuture[]::new));
-}
+     * For a planned stop, after the handover. Each replica that could not recover from a reboot leaves Raft for good, and
+     * leaves its witness with a peer. Any thread may call it.
+     */
+    public CompletableFuture<Void> depositWitnesses() {
+        return CompletableFuture.allOf(
+                replicas.stream().map(ShardReplica::depositWitness).toArray(CompletableFuture[]::new));
+    }
 
-/** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
+    /** Frees the data folder, for a process that goes on without this router. Stop the host's threads first. */
     @Override
     public void close() {
         replicas.forEach(ShardReplica::close);

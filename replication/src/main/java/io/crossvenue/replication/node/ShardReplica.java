@@ -1,8 +1,5 @@
 package io.crossvenue.replication.node;
 
-import java.util.concurrent.CompletableFuture;
-import io.crossvenue.replication.recovery.WitnessDeposits;
-import java.util.function.LongConsumer;
 import io.crossvenue.replication.LossWarning;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.ReplicaGroup;
@@ -31,12 +28,15 @@ import io.crossvenue.replication.recovery.Inheritance;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
+import io.crossvenue.replication.recovery.WitnessDeposits;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,14 +55,14 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final Witness witness;
     private final StateMachine machine;
     private final BooleanSupplier cold;
-private final LongConsumer syncTimes;
+    private final LongConsumer syncTimes;
     private final DiskWorker diskWorker;
     private final CopyClient copies;
     private final Bequests bequests;
-private final WitnessDeposits deposits;
+    private final WitnessDeposits deposits;
     private String waitingFor = "its log to be read";
     private boolean machineIsUsed;
-private boolean stopped;
+    private boolean stopped;
     private long declaredLoss;
     /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
     private final AtomicInteger attempt = new AtomicInteger();
@@ -82,8 +82,9 @@ private boolean stopped;
             LogFolder folder,
             Witness witness,
             StateMachine machine,
-            BooleanSupplier cold, LongConsumer syncTimes) {
-this.syncTimes = syncTimes;
+            BooleanSupplier cold,
+            LongConsumer syncTimes) {
+        this.syncTimes = syncTimes;
         this.cold = cold;
         this.group = group;
         this.port = port;
@@ -92,14 +93,14 @@ this.syncTimes = syncTimes;
         this.witness = witness;
         this.machine = machine;
         this.deposits = new WitnessDeposits(group, port, witness);
-this.bequests = new Bequests(group, port, witness);
+        this.bequests = new Bequests(group, port, witness);
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
         this.copies = new CopyClient(group, port, folder.format(), diskWorker);
     }
 
     void start() {
         CopyServer.serve(group, port, folder, diskWorker);
-deposits.serve();
+        deposits.serve();
         load();
         port.placement().follow(group.loop(), placement -> place(placement.shard(group.shard())));
     }
@@ -158,7 +159,7 @@ deposits.serve();
     }
 
     private void stopInheriting() {
-deposits.stopAsking();
+        deposits.stopAsking();
         if (inheritance != null) {
             inheritance.abandon();
             inheritance = null;
@@ -189,7 +190,10 @@ deposits.stopAsking();
     }
 
     private void load() {
-if (stopped) { waitingFor = "nothing; this router is stopping"; return; }
+        if (stopped) {
+            waitingFor = "nothing; this router is stopping";
+            return;
+        }
         if (group.rank() < 0) {
             LOG.info("Shard {}: its replica has moved from this router", group.shard());
             group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
@@ -263,9 +267,14 @@ if (stopped) { waitingFor = "nothing; this router is stopping"; return; }
         }
     }
 
-    @Override public void handOverTo(int successor) { if (raft != null) { raft.handOverTo(successor); } }
+    @Override
+    public void handOverTo(int successor) {
+        if (raft != null) {
+            raft.handOverTo(successor);
+        }
+    }
 
-@Override
+    @Override
     public void passOn() {
         if (raft != null) {
             raft.passOn();
@@ -350,34 +359,44 @@ if (stopped) { waitingFor = "nothing; this router is stopping"; return; }
             inheritance.start(() -> recover(found));
         } else {
             recover(found);
-deposits.askBack(testimony -> witnessReturned(testimony, stored));
+            deposits.askBack(testimony -> witnessReturned(testimony, stored));
         }
     }
 
     private void witnessReturned(Witness.Testimony testimony, StoredLog stored) {
-if (recovery != null && !recovery.hasSpoken() && !witness.isLasting() && testimony.vouchesFor(stored, group.rank())) {
-LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());
-group.count(ReplicationEvent.WITNESS_RETURNED);
-attempt.incrementAndGet();
-giveUpJoining();
-waitingFor = "its log to be read";
-// On the loop, so that a late write cannot undo the retirement of this life.
-witness.write(testimony);
-load();
-} }
+        if (recovery != null
+                && !recovery.hasSpoken()
+                && !witness.isLasting()
+                && testimony.vouchesFor(stored, group.rank())) {
+            LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());
+            group.count(ReplicationEvent.WITNESS_RETURNED);
+            attempt.incrementAndGet();
+            giveUpJoining();
+            waitingFor = "its log to be read";
+            // On the loop, so that a late write cannot undo the retirement of this life.
+            witness.write(testimony);
+            load();
+        }
+    }
 
-/** Any thread may call it. */
-CompletableFuture<Void> depositWitness() {
-CompletableFuture<Void> done = new CompletableFuture<>();
-group.loop().execute(() -> deposits.keeper().filter(keeper -> raft != null && !group.placement().isMoving()).ifPresentOrElse(keeper -> {
-attempt.incrementAndGet();
-stopped = true;
-leaveRaft(() -> {}, last -> deposits.leave(keeper, last, () -> done.complete(null)));
-}, () -> done.complete(null)));
-return done;
-}
+    /** Any thread may call it. */
+    CompletableFuture<Void> depositWitness() {
+        CompletableFuture<Void> done = new CompletableFuture<>();
+        group.loop()
+                .execute(() -> deposits.keeper()
+                        .filter(keeper -> raft != null && !group.placement().isMoving())
+                        .ifPresentOrElse(
+                                keeper -> {
+                                    attempt.incrementAndGet();
+                                    stopped = true;
+                                    leaveRaft(
+                                            () -> {}, last -> deposits.leave(keeper, last, () -> done.complete(null)));
+                                },
+                                () -> done.complete(null)));
+        return done;
+    }
 
-private boolean isNewcomer(Heir heir, Found found) {
+    private boolean isNewcomer(Heir heir, Found found) {
         return heir.epoch() == group.placement().epoch()
                 && found.testimony == null
                 && group.placement().joining().contains(group.self());
@@ -456,8 +475,8 @@ private boolean isNewcomer(Heir heir, Found found) {
         bequests.offerAsVoter(this::tellState);
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
-log.onSyncTimed(syncTimes);
-raft = new RaftReplica(
+        log.onSyncTimed(syncTimes);
+        raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {
             group.count(ReplicationEvent.SUPERSEDED);
@@ -474,10 +493,12 @@ raft = new RaftReplica(
         leaveRaft(onDisk);
     }
 
-    private void leaveRaft(Runnable onDisk) { leaveRaft(onDisk, last -> {}); }
+    private void leaveRaft(Runnable onDisk) {
+        leaveRaft(onDisk, last -> {});
+    }
 
-/** @param whenRetired told what the witness said before it was retired, unless it said nothing */
-private void leaveRaft(Runnable onDisk, Consumer<Witness.Testimony> whenRetired) {
+    /** @param whenRetired told what the witness said before it was retired, unless it said nothing */
+    private void leaveRaft(Runnable onDisk, Consumer<Witness.Testimony> whenRetired) {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
@@ -488,9 +509,9 @@ private void leaveRaft(Runnable onDisk, Consumer<Witness.Testimony> whenRetired)
         written.whenDurable(() -> group.loop().execute(() -> {
             written.close();
             log = null;
-Optional<Witness.Testimony> last = Optional.ofNullable(witness.read());
-witness.retire();
-last.ifPresent(whenRetired);
+            Optional<Witness.Testimony> last = Optional.ofNullable(witness.read());
+            witness.retire();
+            last.ifPresent(whenRetired);
             if (group.rank() < 0) {
                 bequests.leave(DurableState.of(written));
                 bequests.offerAsLeaver();
@@ -510,8 +531,12 @@ last.ifPresent(whenRetired);
         }
     }
 
-    private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) { if (question.claim() > 0) { deposits.dropAll(); }
-if (recovery != null) { recovery.answer(router, question, reply);
+    private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
+        if (question.claim() > 0) {
+            deposits.dropAll();
+        }
+        if (recovery != null) {
+            recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
             raft.supersede(router, question.claim());
             tellState(reply);

@@ -2,14 +2,11 @@ package io.crossvenue.replication.peer;
 
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
-import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.format.BinaryFields;
 import java.nio.ByteBuffer;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -57,8 +57,9 @@ public final class PlacementFormat {
             }
             to.putInt(placement.lineage().versions().size());
             placement.lineage().versions().forEach(to::putLong);
-if (placement.routers().stream().anyMatch(router -> !router.zone().isEmpty())) {
-placement.routers().forEach(router -> BinaryFields.putText(to, router.zone())); }
+            if (placement.routers().stream().anyMatch(router -> !router.zone().isEmpty())) {
+                placement.routers().forEach(router -> BinaryFields.putText(to, router.zone()));
+            }
         });
     }
 
@@ -92,8 +93,12 @@ placement.routers().forEach(router -> BinaryFields.putText(to, router.zone())); 
         List<Long> versions = from.hasRemaining() ? list(from, from::getLong) : List.of(version);
         BinaryFields.require(
                 !versions.isEmpty() && versions.get(versions.size() - 1) == version, "the lineage is another's");
-        List<Placement.Member> zoned = from.hasRemaining() ? routers.stream().map(member -> member.in(BinaryFields.text(from))).toList() : routers;
-return new Placement(new Lineage(versions), zoned, shards);
+        List<Placement.Member> zoned = from.hasRemaining()
+                ? routers.stream()
+                        .map(member -> member.in(BinaryFields.text(from)))
+                        .toList()
+                : routers;
+        return new Placement(new Lineage(versions), zoned, shards);
     }
 
     private static <T> List<T> list(ByteBuffer from, Supplier<T> item) {

@@ -1,18 +1,17 @@
 package io.crossvenue.replication.placement;
 
-import java.util.function.BiPredicate;
-import java.util.Optional;
-import java.util.Collections;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -51,45 +50,58 @@ public final class PlacementPlanner {
         if (plan.routers.equals(placement.routers())) {
             return placement;
         }
-        List<Integer> up = plan.active().stream().filter(running.or(router -> added.containsKey(router))).toList();
-plan.spreadOverZones(up);
-plan.spreadReplicas(up);
+        List<Integer> up = plan.active().stream()
+                .filter(running.or(router -> added.containsKey(router)))
+                .toList();
+        plan.spreadOverZones(up);
+        plan.spreadReplicas(up);
         return plan.result();
     }
 
     /**
-* Where a new cluster's replicas begin. It has a version and epochs of its own, so it replaces the placement that a router
-* with an empty folder works out from its file.
-*
-* @param zones by router, for those that the cluster is made with
-* @return empty if that placement will do
-*/
-public static Optional<Placement> first(Membership membership, List<String> zones) {
-if (membership.replicas() == 1 || zones.stream().allMatch(String::isEmpty)) { return Optional.empty(); }
-Placement spread = setZones(membership.firstPlacement(), zones, router -> true);
-List<ShardPlacement> shards = spread.shards().stream().map(shard -> {
-List<Integer> ranked = new ArrayList<>(shard.goal());
-Collections.rotate(ranked, -ranked.indexOf(shard.firstChoice()));
-return new ShardPlacement(1, List.copyOf(ranked), List.of(), List.copyOf(ranked), shard.firstChoice());
-}).toList();
-return Optional.of(new Placement(spread.lineage().then(1), spread.routers(), shards));
-}
+     * Where a new cluster's replicas begin. It has a version and epochs of its own, so it replaces the placement that a router
+     * with an empty folder works out from its file.
+     *
+     * @param zones by router, for those that the cluster is made with
+     * @return empty if that placement will do
+     */
+    public static Optional<Placement> first(Membership membership, List<String> zones) {
+        if (membership.replicas() == 1 || zones.stream().allMatch(String::isEmpty)) {
+            return Optional.empty();
+        }
+        Placement spread = setZones(membership.firstPlacement(), zones, router -> true);
+        List<ShardPlacement> shards = spread.shards().stream()
+                .map(shard -> {
+                    List<Integer> ranked = new ArrayList<>(shard.goal());
+                    Collections.rotate(ranked, -ranked.indexOf(shard.firstChoice()));
+                    return new ShardPlacement(
+                            1, List.copyOf(ranked), List.of(), List.copyOf(ranked), shard.firstChoice());
+                })
+                .toList();
+        return Optional.of(new Placement(spread.lineage().then(1), spread.routers(), shards));
+    }
 
-/**
-* Records each router's zone, and moves replicas out of any zone that has too many of a shard's.
-*
-* @param running tells which routers are. One that is not gets a replica only if its zone has no other.
-*/
-public static Placement setZones(Placement placement, List<String> zones, Predicate<Integer> running) {
-PlacementPlanner plan = new PlacementPlanner(placement);
-require(zones.size() >= plan.routers.size(), "the cluster has " + plan.routers.size() + " routers, and only " + zones.size() + " are listed");
-IntStream.range(0, plan.routers.size()).forEach(router -> plan.routers.set(router, plan.routers.get(router).in(zones.get(router))));
-List<Integer> up = plan.active().stream().filter(running).toList();
-if (plan.spreadOverZones(up)) { plan.spreadReplicas(up); }
-return plan.result();
-}
+    /**
+     * Records each router's zone, and moves replicas out of any zone that has too many of a shard's.
+     *
+     * @param running tells which routers are. One that is not gets a replica only if its zone has no other.
+     */
+    public static Placement setZones(Placement placement, List<String> zones, Predicate<Integer> running) {
+        PlacementPlanner plan = new PlacementPlanner(placement);
+        require(
+                zones.size() >= plan.routers.size(),
+                "the cluster has " + plan.routers.size() + " routers, and only " + zones.size() + " are listed");
+        IntStream.range(0, plan.routers.size())
+                .forEach(router ->
+                        plan.routers.set(router, plan.routers.get(router).in(zones.get(router))));
+        List<Integer> up = plan.active().stream().filter(running).toList();
+        if (plan.spreadOverZones(up)) {
+            plan.spreadReplicas(up);
+        }
+        return plan.result();
+    }
 
-public static Placement move(Placement placement, int shard, int from, int to) {
+    public static Placement move(Placement placement, int shard, int from, int to) {
         PlacementPlanner plan = new PlacementPlanner(placement);
         require(shard >= 0 && shard < plan.goals.size(), "there is no shard " + shard);
         plan.requireKnown(from);
@@ -102,8 +114,11 @@ public static Placement move(Placement placement, int shard, int from, int to) {
         require(goal.contains(from), "shard " + shard + " is on routers " + goal + ", and not on " + from);
         require(!goal.contains(to), "router " + to + " already has a replica of shard " + shard);
         goal.set(goal.indexOf(from), to);
-require(!plan.zones().crowded(goal).contains(to), "that would give zone " + plan.routers.get(to).zone() + " a majority of shard " + shard + ", which could then not outlast its loss");
-return plan.result();
+        require(
+                !plan.zones().crowded(goal).contains(to),
+                "that would give zone " + plan.routers.get(to).zone() + " a majority of shard " + shard
+                        + ", which could then not outlast its loss");
+        return plan.result();
     }
 
     public static Placement retire(Placement placement, int router) {
@@ -116,7 +131,9 @@ return plan.result();
         plan.routers.set(router, new Placement.Member(member.peer(), member.url(), true, member.zone()));
         plan.goals.forEach(goal -> {
             if (goal.contains(router)) {
-                goal.set(goal.indexOf(router), plan.bestBeside(Placement.without(goal, router), goal.size(), plan.active()));
+                goal.set(
+                        goal.indexOf(router),
+                        plan.bestBeside(Placement.without(goal, router), goal.size(), plan.active()));
             }
         });
         return plan.result();
@@ -158,40 +175,58 @@ return plan.result();
         }
     }
 
-/** Returns whether any replica had to move. */
-private boolean spreadOverZones(List<Integer> running) {
-boolean moved = false;
-for (List<Integer> goal : goals) {
-while (!zones().crowded(goal).isEmpty()) {
-int leaver = Collections.max(zones().crowded(goal), Comparator.comparing((Integer router) -> !running.contains(router)).thenComparingLong(this::replicasOn));
-goal.set(goal.indexOf(leaver), bestBeside(Placement.without(goal, leaver), goal.size(), running));
-moved = true;
-} }
-return moved;
-}
+    /** Returns whether any replica had to move. */
+    private boolean spreadOverZones(List<Integer> running) {
+        boolean moved = false;
+        for (List<Integer> goal : goals) {
+            while (!zones().crowded(goal).isEmpty()) {
+                int leaver = Collections.max(
+                        zones().crowded(goal),
+                        Comparator.comparing((Integer router) -> !running.contains(router))
+                                .thenComparingLong(this::replicasOn));
+                goal.set(goal.indexOf(leaver), bestBeside(Placement.without(goal, leaver), goal.size(), running));
+                moved = true;
+            }
+        }
+        return moved;
+    }
 
-/** Moves replicas from the fullest routers to the emptiest, as far as the zones allow. */
-private void spreadReplicas(List<Integer> running) {
-Comparator<Integer> emptiestFirst = Comparator.comparingLong(this::replicasOn);
-boolean moved = true;
-while (moved) {
-List<Integer> takers = running.stream().sorted(emptiestFirst).toList();
-moved = active().stream().sorted(emptiestFirst.reversed()).anyMatch(from -> takers.stream().anyMatch(to -> passAReplica(from, to, running)));
-} }
+    /** Moves replicas from the fullest routers to the emptiest, as far as the zones allow. */
+    private void spreadReplicas(List<Integer> running) {
+        Comparator<Integer> emptiestFirst = Comparator.comparingLong(this::replicasOn);
+        boolean moved = true;
+        while (moved) {
+            List<Integer> takers = running.stream().sorted(emptiestFirst).toList();
+            moved = active().stream()
+                    .sorted(emptiestFirst.reversed())
+                    .anyMatch(from -> takers.stream().anyMatch(to -> passAReplica(from, to, running)));
+        }
+    }
 
-private boolean passAReplica(int from, int to, List<Integer> running) {
-if (replicasOn(from) - replicasOn(to) <= 1) { return false; }
-// First the shard that has been given the fewest moves, so that each keeps a router that is warm.
-for (int shard : shards().stream().sorted(Comparator.comparingLong(this::movesOf)).toList()) {
-List<Integer> goal = new ArrayList<>(goals.get(shard));
-if (goal.contains(from) && !goal.contains(to)) {
-List<Integer> down = goal.stream().filter(router -> !running.contains(router)).toList();
-boolean wouldWait = !down.isEmpty() && !down.contains(from) && goal.size() - down.size() - 1 <= goal.size() / 2;
-goal.set(goal.indexOf(wouldWait ? down.get(0) : from), to);
-if (zones().crowded(goal).isEmpty()) { goals.set(shard, goal); return true; }
-} }
-return false;
-}
+    private boolean passAReplica(int from, int to, List<Integer> running) {
+        if (replicasOn(from) - replicasOn(to) <= 1) {
+            return false;
+        }
+        // First the shard that has been given the fewest moves, so that each keeps a router that is warm.
+        for (int shard : shards().stream()
+                .sorted(Comparator.comparingLong(this::movesOf))
+                .toList()) {
+            List<Integer> goal = new ArrayList<>(goals.get(shard));
+            if (goal.contains(from) && !goal.contains(to)) {
+                List<Integer> down = goal.stream()
+                        .filter(router -> !running.contains(router))
+                        .toList();
+                boolean wouldWait =
+                        !down.isEmpty() && !down.contains(from) && goal.size() - down.size() - 1 <= goal.size() / 2;
+                goal.set(goal.indexOf(wouldWait ? down.get(0) : from), to);
+                if (zones().crowded(goal).isEmpty()) {
+                    goals.set(shard, goal);
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
 
     private long movesOf(int shard) {
         return goals.get(shard).stream()
@@ -200,11 +235,14 @@ return false;
     }
 
     /** For one more replica: a router whose zone has room, that runs, and that has the fewest replicas, in that order. */
-private int bestBeside(List<Integer> goal, int replicas, List<Integer> running) {
-int allowed = zones().allowed(replicas);
+    private int bestBeside(List<Integer> goal, int replicas, List<Integer> running) {
+        int allowed = zones().allowed(replicas);
         return active().stream()
                 .filter(router -> !goal.contains(router))
-                .min(Comparator.comparing((Integer router) -> zones().beside(router, goal) >= allowed).thenComparing(router -> !running.contains(router)).thenComparingLong(this::replicasOn)).orElseThrow(() -> new IllegalArgumentException("that would leave " + active().size()
+                .min(Comparator.comparing((Integer router) -> zones().beside(router, goal) >= allowed)
+                        .thenComparing(router -> !running.contains(router))
+                        .thenComparingLong(this::replicasOn))
+                .orElseThrow(() -> new IllegalArgumentException("that would leave " + active().size()
                         + " routers for more replicas of each shard; add a router first"));
     }
 
@@ -251,26 +289,30 @@ int allowed = zones().allowed(replicas);
         ShardPlacement now = before.shard(shard);
         List<Integer> goal = goals.get(shard);
         List<Integer> ranked = new ArrayList<>(now.routers());
-// Newcomers are paired with leavers so that no step crowds a zone on the way.
-List<BiPredicate<Integer, Integer>> bestFirst = List.of(
-(leaver, newcomer) -> zones().beside(newcomer, List.of(leaver)) > 0,
-
-(leaver, newcomer) -> zones().beside(newcomer, ranked) < ranked.size() / 2,
-(leaver, newcomer) -> true);
-for (BiPredicate<Integer, Integer> fits : bestFirst) {
-for (int newcomer : goal) {
-ranked.stream().filter(leaver -> !goal.contains(leaver) && !ranked.contains(newcomer))
-.filter(leaver -> fits.test(leaver, newcomer)).findFirst()
-.ifPresent(leaver -> ranked.set(ranked.indexOf(leaver), newcomer));
-} }
-ranked.addAll(goal.stream().filter(router -> !ranked.contains(router)).toList());
+        // Newcomers are paired with leavers so that no step crowds a zone on the way.
+        List<BiPredicate<Integer, Integer>> bestFirst = List.of(
+                (leaver, newcomer) -> zones().beside(newcomer, List.of(leaver)) > 0,
+                (leaver, newcomer) -> zones().beside(newcomer, ranked) < ranked.size() / 2,
+                (leaver, newcomer) -> true);
+        for (BiPredicate<Integer, Integer> fits : bestFirst) {
+            for (int newcomer : goal) {
+                ranked.stream()
+                        .filter(leaver -> !goal.contains(leaver) && !ranked.contains(newcomer))
+                        .filter(leaver -> fits.test(leaver, newcomer))
+                        .findFirst()
+                        .ifPresent(leaver -> ranked.set(ranked.indexOf(leaver), newcomer));
+            }
+        }
+        ranked.addAll(goal.stream().filter(router -> !ranked.contains(router)).toList());
         return new ShardPlacement(
                 now.epoch(), now.routers(), now.joining(), List.copyOf(ranked), firstChoices.get(shard));
     }
 
-    private Zones zones() { return new Zones(routers); }
+    private Zones zones() {
+        return new Zones(routers);
+    }
 
-private List<Integer> shards() {
+    private List<Integer> shards() {
         return IntStream.range(0, goals.size()).boxed().toList();
     }
 

@@ -126,11 +126,11 @@ public final class RaftReplica {
     }
 
     public void handOverTo(int successor) {
-lead(node.term(), leading -> leading.handOver(router -> router == successor));
-handOver(); // It does nothing more once one has been chosen.
-}
+        lead(node.term(), leading -> leading.handOver(router -> router == successor));
+        handOver(); // It does nothing more once one has been chosen.
+    }
 
-public void passOn() {
+    public void passOn() {
         preferredLeader.holdBack();
         List<Integer> inTurn = new ArrayList<>(group.routers());
         Collections.rotate(inTurn, -group.rank());

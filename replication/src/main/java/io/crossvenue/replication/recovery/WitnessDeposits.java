@@ -1,19 +1,20 @@
 package io.crossvenue.replication.recovery;
 
 import io.crossvenue.replication.ReplicaGroup;
-import io.crossvenue.replication.peer.PeerPort;
-import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
 import io.crossvenue.replication.format.BinaryFields;
 import io.crossvenue.replication.log.Witness;
-import java.util.ArrayList;
-import java.util.Optional;
 import io.crossvenue.replication.log.WitnessNote;
 import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.peer.Redial;
-import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lets a replica that is being stopped leave its witness with one peer, and fetch it after a reboot. The witness is moved
  * and never copied: the replica retires its own before it sends it, and the keeper deletes it before it gives it back. So
@@ -43,22 +44,35 @@ public final class WitnessDeposits {
     /** A peer to leave the witness with. Empty if enough others are in reach to recover from, or too few to trade with. */
     public Optional<Integer> keeper() {
         List<Integer> inReach = group.others().stream().filter(port::hears).toList();
-        return inReach.size() == group.majority() - 1 && !witness.isLasting() ? inReach.stream().findFirst() : Optional.empty();
+        return inReach.size() == group.majority() - 1 && !witness.isLasting()
+                ? inReach.stream().findFirst()
+                : Optional.empty();
     }
 
     /** Call it once the own witness is retired. It is sent only once, since a repeat could arrive after it has been used. */
     public void leave(int keeper, Witness.Testimony testimony, Runnable done) {
-        port.dial(keeper, group.service(SERVICE), group.loop(), new Errand(testimony.encode(), (link, taken) -> link.close(), done));
+        port.dial(
+                keeper,
+                group.service(SERVICE),
+                group.loop(),
+                new Errand(testimony.encode(), (link, taken) -> link.close(), done));
     }
 
     /** Asks every peer, as soon as it is in reach, until {@link #stopAsking}. */
     public void askBack(Consumer<Witness.Testimony> found) {
         for (int router : group.others()) {
-            asking.add(port.redial(router, group.service(SERVICE), group.loop(), new Errand(WORD, (link, frame) -> {
-                if (frame.length > WORD.length) {
-                    found.accept(Witness.Testimony.decode(frame));
-                }
-            }, () -> {})));
+            asking.add(port.redial(
+                    router,
+                    group.service(SERVICE),
+                    group.loop(),
+                    new Errand(
+                            WORD,
+                            (link, frame) -> {
+                                if (frame.length > WORD.length) {
+                                    found.accept(Witness.Testimony.decode(frame));
+                                }
+                            },
+                            () -> {})));
         }
     }
 

@@ -172,7 +172,7 @@ final class FeedReader {
                 redialNs = firstRedialNs;
                 heardSinceRest++;
                 live = true;
-feeds.leads.heard(source.venue(), venueMicros, loop.nowNs());
+                feeds.leads.heard(source.venue(), venueMicros, loop.nowNs());
                 if (halted && !saidHalted) {
                     halted(false);
                 }

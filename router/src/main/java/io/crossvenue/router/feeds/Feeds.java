@@ -1,12 +1,12 @@
 package io.crossvenue.router.feeds;
 
-import io.crossvenue.router.speed.FeedLeads;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.SessionPace;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.Market;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.router.speed.FeedLeads;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -31,7 +31,7 @@ public final class Feeds {
     private final List<FeedReader> readers = new ArrayList<>();
     private boolean anyLeads;
 
-FeedLeads leads = new FeedLeads();
+    FeedLeads leads = new FeedLeads();
 
     /** A venue, and how to open its feed on the loop that reads the feeds. */
     public record Source(String venue, SessionPace pace, Function<FeedSession.Listener, FeedSession> dial) {}
@@ -45,9 +45,11 @@ FeedLeads leads = new FeedLeads();
     }
 
     /** Call it before any shard joins. */
-public void timeWith(FeedLeads measure) { leads = measure; }
+    public void timeWith(FeedLeads measure) {
+        leads = measure;
+    }
 
-/** Keeps the market's books up to date from now on. Call it on the loop that owns the market. */
+    /** Keeps the market's books up to date from now on. Call it on the loop that owns the market. */
     public ShardFeeds join(Loop shardLoop, Market market) {
         return new ShardFeeds(
                 this,

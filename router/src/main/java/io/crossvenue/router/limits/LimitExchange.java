@@ -1,17 +1,18 @@
 package io.crossvenue.router.limits;
 
-import io.crossvenue.replication.peer.Peers;
-import java.util.Objects;
-import io.crossvenue.router.call.Inbox;
-import io.crossvenue.replication.peer.Link;
-import io.crossvenue.router.Codec;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.List;
-import java.util.LinkedHashSet;
-import java.util.function.Consumer;
-import java.util.Set;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
+import io.crossvenue.router.call.Inbox;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
 /**
  * Carries {@link LimitMessage}s between the shards' leaders. A request goes to every router, so nobody need know who
  * leads, and its answers come back the same way. Any thread may call it.
@@ -30,7 +31,11 @@ public final class LimitExchange {
     /** Call it on the loop. Of each pair of routers, the lower number dials. */
     public void link(Peers peers, int self) {
         peers.serve(SERVICE, loop, End::new);
-        peers.keepLinked(now -> now.inUse().stream().filter(router -> router > self).toList(), SERVICE, loop, router -> new End());
+        peers.keepLinked(
+                now -> now.inUse().stream().filter(router -> router > self).toList(),
+                SERVICE,
+                loop,
+                router -> new End());
     }
 
     void join(int shard, LimitSharing leader) {

@@ -2,12 +2,13 @@ package io.crossvenue.router.limits;
 
 import java.util.List;
 import java.util.Map;
+
 /** What passes between shards' leaders about the venues' limits. A map has an entry for each limit that it concerns. */
 public sealed interface LimitMessage {
     /** The shards whose leaders it is for. */
     List<Integer> to();
 
-    /** @param askedNs by the asker's clock */
+    /** A request, which is dated by the asker's clock. */
     record Wanted(int from, List<Integer> to, long askedNs, Map<String, Double> levels) implements LimitMessage {}
 
     /** The answer, which is sent even if nothing could be spared. */

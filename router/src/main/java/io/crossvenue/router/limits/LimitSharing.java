@@ -1,17 +1,18 @@
 package io.crossvenue.router.limits;
 
-import java.util.ArrayList;
-import java.util.TreeMap;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.gateway.LimitShare;
-import java.util.concurrent.Executor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
-import java.util.stream.IntStream;
-import io.crossvenue.core.gateway.Gateway;
-import java.util.function.Consumer;
-import java.util.function.BiConsumer;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
 /**
  * Keeps one leader's {@link LimitShare}s level with the other shards'. A shard that spends more than it earns sinks below
  * the others, and they make up the difference. So the shares together behave as one bucket would.
@@ -40,7 +41,7 @@ public final class LimitSharing {
 
     private int lastAsked;
 
-    /** @param term runs a task on the shard's thread, unless the leader's term has ended */
+    /** The executor runs a task on the shard's thread, unless the leader's term has ended */
     public LimitSharing(LimitExchange exchange, Time time, Executor term, int shard, int shards) {
         this.exchange = exchange;
         this.time = time;
@@ -97,7 +98,8 @@ public final class LimitSharing {
 
     private LimitMessage spare(LimitMessage.Wanted wanted) {
         Map<String, Double> messages = new TreeMap<>();
-        eachShare((name, share) -> messages.put(name, share.give(wanted.levels().getOrDefault(name, 1.0), Math.min(shards, ASKED_MAX + 1))));
+        eachShare((name, share) -> messages.put(
+                name, share.give(wanted.levels().getOrDefault(name, 1.0), Math.min(shards, ASKED_MAX + 1))));
         messages.values().removeIf(given -> given == 0);
         return new LimitMessage.Spared(shard, List.of(wanted.from()), wanted.askedNs(), messages);
     }

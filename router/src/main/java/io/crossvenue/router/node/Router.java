@@ -1,19 +1,14 @@
 package io.crossvenue.router.node;
 
-import io.crossvenue.router.speed.SpeedSurvey;
-import io.crossvenue.router.speed.SpeedMessage;
-import io.crossvenue.platform.Address;
-import io.crossvenue.platform.LinkQuality;
-import io.crossvenue.router.venues.SlowNetwork;
-import java.util.stream.Collectors;
-import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
@@ -34,10 +29,14 @@ import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
 import io.crossvenue.router.front.ClusterFront;
 import io.crossvenue.router.front.Front;
+import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.router.shard.leader.RouterContext;
 import io.crossvenue.router.shard.leader.RouterLoad;
 import io.crossvenue.router.shard.replica.Shard;
+import io.crossvenue.router.speed.SpeedMessage;
+import io.crossvenue.router.speed.SpeedSurvey;
 import io.crossvenue.router.venues.PullReport;
+import io.crossvenue.router.venues.SlowNetwork;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +45,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -67,8 +67,8 @@ public final class Router {
     private final Feeds feeds;
     private final CompletableFuture<String> identity = new CompletableFuture<>();
     private volatile LinkQuality toVenues = LinkQuality.PERFECT;
-private volatile Map<Address, LinkQuality> toPeers = Map.of();
-private volatile Consumer<Order> finished = order -> {};
+    private volatile Map<Address, LinkQuality> toPeers = Map.of();
+    private volatile Consumer<Order> finished = order -> {};
 
     /** On the {@code control} loop, once it is needed. It follows no desk, so its calls wait for none. */
     private @Nullable ClusterFront ownFront;
@@ -81,7 +81,10 @@ private volatile Consumer<Order> finished = order -> {};
         Membership membership = settings.membership();
         replication = new Replication(
                 host,
-                new SlowNetwork(host.network(settings.peerTls()), host, peer -> toPeers.getOrDefault(peer, LinkQuality.PERFECT)),
+                new SlowNetwork(
+                        host.network(settings.peerTls()),
+                        host,
+                        peer -> toPeers.getOrDefault(peer, LinkQuality.PERFECT)),
                 membership,
                 settings.dataDir(),
                 settings.witnessDir(),
@@ -100,7 +103,10 @@ private volatile Consumer<Order> finished = order -> {};
                 new ClusterClock(control, membership),
                 new RouterLoad(control, settings.batching()),
                 this::revise,
-                this::health, new LimitExchange(control), new SpeedSurvey(control, membership.self()), () -> toVenues);
+                this::health,
+                new LimitExchange(control),
+                new SpeedSurvey(control, membership.self()),
+                () -> toVenues);
         replication.placementKeeper().dateBy(context.clock().ofCluster()::micros);
         pull = new Pull(context, control, this::deskFront);
         followDesk(control, pull::deskHeard);
@@ -109,7 +115,7 @@ private volatile Consumer<Order> finished = order -> {};
         List<HeldShard> first = hold(placement.get());
         feeds = context.newFeeds(feedsLoop(host), membership.shards());
         feeds.timeWith(context.speed().feeds());
-first.forEach(this::start);
+        first.forEach(this::start);
         whenIdentified(control, cluster -> {
             IntStream.range(0, membership.shards())
                     .forEach(shard -> replication
@@ -119,10 +125,12 @@ first.forEach(this::start);
                                     DeskNews.service(shard),
                                     control,
                                     router -> desk.source(shard)));
-            if (membership.replicas() > 1) { context.speed().link(replication.peers(), replication::takeSyncNs); }
-if (membership.shards() > 1) {
+            if (membership.replicas() > 1) {
+                context.speed().link(replication.peers(), replication::takeSyncNs);
+            }
+            if (membership.shards() > 1) {
                 desk.share(replication.peers(), membership.self());
-context.limits().link(replication.peers(), membership.self());
+                context.limits().link(replication.peers(), membership.self());
             }
             placement.follow(control, now -> hold(now).forEach(this::start));
         });
@@ -191,13 +199,15 @@ context.limits().link(replication.peers(), membership.self());
     }
 
     /** For fault tests: slows the connections that this router dials, to the venues and to each router of its file. */
-public void slowLinks(LinkQuality venues, Map<Integer, LinkQuality> routers) {
-List<Address> listed = context.settings().membership().routers();
-toVenues = venues;
-toPeers = routers.entrySet().stream().filter(each -> each.getKey() < listed.size()).collect(Collectors.toUnmodifiableMap(each -> listed.get(each.getKey()), Map.Entry::getValue));
-}
+    public void slowLinks(LinkQuality venues, Map<Integer, LinkQuality> routers) {
+        List<Address> listed = context.settings().membership().routers();
+        toVenues = venues;
+        toPeers = routers.entrySet().stream()
+                .filter(each -> each.getKey() < listed.size())
+                .collect(Collectors.toUnmodifiableMap(each -> listed.get(each.getKey()), Map.Entry::getValue));
+    }
 
-/** See {@link Front#clockMicros}. Any thread may call it. */
+    /** See {@link Front#clockMicros}. Any thread may call it. */
     public long clockMicros() {
         return context.clock().ofCluster().micros();
     }
@@ -210,7 +220,7 @@ toPeers = routers.entrySet().stream().filter(each -> each.getKey() < listed.size
     /** See {@link Replication#setCold}. */
     public void setCold(boolean cold) {
         replication.setCold(cold);
-context.speed().setCold(cold);
+        context.speed().setCold(cold);
     }
 
     /** Lets the successor of each shard that this router leads dial the venues. Follow it with {@link #handOver}. */
@@ -221,13 +231,14 @@ context.speed().setCold(cold);
     /** Asks another router to take over each shard that this one leads. */
     public void handOver() {
         context.speed().defer(SpeedMessage.Stance.DECLINING);
-eachReplica(Replica::handOver);
+        eachReplica(Replica::handOver);
     }
 
-/** The same, to that router wherever it has a replica that keeps up. No lead then moves for its speed for five minutes. */
-public void handOverTo(int successor) {
-context.speed().defer(SpeedMessage.Stance.OPPOSED);
-eachReplica(replica -> replica.handOverTo(successor)); }
+    /** The same, to that router wherever it has a replica that keeps up. No lead then moves for its speed for five minutes. */
+    public void handOverTo(int successor) {
+        context.speed().defer(SpeedMessage.Stance.OPPOSED);
+        eachReplica(replica -> replica.handOverTo(successor));
+    }
 
     /**
      * The operator's word that a router, or what was on its disk, is gone for good. Naming this router accepts the loss of
@@ -287,9 +298,11 @@ eachReplica(replica -> replica.handOverTo(successor)); }
     }
 
     /** See {@link Replication#depositWitnesses}. */
-public CompletableFuture<Void> depositWitnesses() { return replication.depositWitnesses(); }
+    public CompletableFuture<Void> depositWitnesses() {
+        return replication.depositWitnesses();
+    }
 
-/** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */
+    /** Closes the logs and frees the data folder. Call it only once the host's threads have stopped. */
     public void close() {
         replication.close();
     }

@@ -1,11 +1,12 @@
 package io.crossvenue.router.speed;
 
 import java.util.Map;
+
 /** What routers send each other to compare their speed. Each time is by its sender's monotonic clock. */
 public sealed interface SpeedMessage {
     record Ping() implements SpeedMessage {}
 
-    /** @param stalledNs for how long the sender's thread has been held up, in all its life */
+    /** The answer, which tells for how long the sender's thread has been held up, in all its life */
     record Pong(long nowNs, long stalledNs) implements SpeedMessage {}
 
     /**
@@ -15,7 +16,8 @@ public sealed interface SpeedMessage {
      * @param syncNs how long its log's syncs took
      * @param feedLeadsNs by venue, the most by which a stamp on the feed was ahead of the sender's clock when it arrived
      */
-    record Figures(Map<Integer, Long> roundTripsNs, long syncNs, Map<String, Long> feedLeadsNs, Stance stance) implements SpeedMessage {}
+    record Figures(Map<Integer, Long> roundTripsNs, long syncNs, Map<String, Long> feedLeadsNs, Stance stance)
+            implements SpeedMessage {}
 
     /** Whether a router will have the lead move for the sake of speed. */
     enum Stance {

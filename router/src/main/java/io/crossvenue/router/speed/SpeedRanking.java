@@ -1,13 +1,14 @@
 package io.crossvenue.router.speed;
 
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.List;
-import java.util.OptionalLong;
-import java.util.Locale;
-import java.util.Objects;
 import io.crossvenue.core.Time;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+
 /**
  * Which of a shard's replicas would be slow leaders. One is slow if, in half of the last ten seconds, the same other
  * replica would have saved each order 5 ms. It stays so until ten seconds have passed with no such saving.
@@ -32,7 +33,9 @@ public final class SpeedRanking {
         for (int router : replicas) {
             replicas.stream().filter(this::isWilling).forEach(other -> compare(router, other, replicas));
         }
-        slow.keySet().removeIf(router -> outrun.keySet().stream().noneMatch(pair -> pair.get(0).equals(router)));
+        slow.keySet()
+                .removeIf(router ->
+                        outrun.keySet().stream().noneMatch(pair -> pair.get(0).equals(router)));
     }
 
     /** Whether the router is a good place for the lead, as far as speed goes. */
@@ -47,7 +50,8 @@ public final class SpeedRanking {
 
     /** Why the router should give up the lead now. Empty if it should not. */
     public Optional<String> reasonToLeave(int router) {
-        boolean stillOutrun = outrun.entrySet().stream().anyMatch(pair -> pair.getKey().get(0) == router && (pair.getValue() & 1) == 1);
+        boolean stillOutrun = outrun.entrySet().stream()
+                .anyMatch(pair -> pair.getKey().get(0) == router && (pair.getValue() & 1) == 1);
         boolean opposed = latest.values().stream().anyMatch(each -> each.stance() == SpeedMessage.Stance.OPPOSED);
         return Optional.ofNullable(slow.get(router)).filter(reason -> stillOutrun && !opposed);
     }
@@ -58,12 +62,21 @@ public final class SpeedRanking {
         if (own.isEmpty() || theirs.isEmpty()) {
             return;
         }
-        long venuesNs = fartherFromVenuesNs(Objects.requireNonNull(latest.get(router)), Objects.requireNonNull(latest.get(other)));
+        long venuesNs = fartherFromVenuesNs(
+                Objects.requireNonNull(latest.get(router)), Objects.requireNonNull(latest.get(other)));
         if (own.getAsLong() - theirs.getAsLong() + venuesNs >= Math.max(WORTH_A_MOVE_NS, theirs.getAsLong() / 2)
-                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), 1, (seconds, now) -> seconds | now)) >= SECONDS_KEPT) {
-            slow.put(router, String.format(Locale.ROOT,
-                    "its links and disk need %.1f ms for a commit, where router %d's need %.1f ms, and its round trip to the venues is %.1f ms %s",
-                    (double) own.getAsLong() / 1e6, other, (double) theirs.getAsLong() / 1e6, Math.abs((double) venuesNs) / 1e6, venuesNs < 0 ? "shorter" : "longer"));
+                && 2 * Integer.bitCount(outrun.merge(List.of(router, other), 1, (seconds, now) -> seconds | now))
+                        >= SECONDS_KEPT) {
+            slow.put(
+                    router,
+                    String.format(
+                            Locale.ROOT,
+                            "its links and disk need %.1f ms for a commit, where router %d's need %.1f ms, and its round trip to the venues is %.1f ms %s",
+                            (double) own.getAsLong() / 1e6,
+                            other,
+                            (double) theirs.getAsLong() / 1e6,
+                            Math.abs((double) venuesNs) / 1e6,
+                            venuesNs < 0 ? "shorter" : "longer"));
         }
     }
 
@@ -74,8 +87,12 @@ public final class SpeedRanking {
             return OptionalLong.empty();
         }
         return latest.entrySet().stream()
-                .filter(other -> replicas.contains(other.getKey()) && own.roundTripsNs().containsKey(other.getKey()))
-                .mapToLong(other -> Math.max(own.syncNs(), own.roundTripsNs().getOrDefault(other.getKey(), 0L) + other.getValue().syncNs()))
+                .filter(other ->
+                        replicas.contains(other.getKey()) && own.roundTripsNs().containsKey(other.getKey()))
+                .mapToLong(other -> Math.max(
+                        own.syncNs(),
+                        own.roundTripsNs().getOrDefault(other.getKey(), 0L)
+                                + other.getValue().syncNs()))
                 .sorted()
                 .skip(Math.max(0, replicas.size() / 2 - 1))
                 .findFirst();
@@ -83,10 +100,11 @@ public final class SpeedRanking {
 
     /** The mean over the venues that both hear, there and back. */
     private static long fartherFromVenuesNs(SpeedMessage.Figures own, SpeedMessage.Figures other) {
-        return 2 * (long) own.feedLeadsNs().entrySet().stream()
-                .filter(venue -> other.feedLeadsNs().containsKey(venue.getKey()))
-                .mapToLong(venue -> other.feedLeadsNs().getOrDefault(venue.getKey(), 0L) - venue.getValue())
-                .average()
-                .orElse(0);
+        return 2
+                * (long) own.feedLeadsNs().entrySet().stream()
+                        .filter(venue -> other.feedLeadsNs().containsKey(venue.getKey()))
+                        .mapToLong(venue -> other.feedLeadsNs().getOrDefault(venue.getKey(), 0L) - venue.getValue())
+                        .average()
+                        .orElse(0);
     }
 }

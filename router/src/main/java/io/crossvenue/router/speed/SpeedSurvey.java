@@ -1,18 +1,19 @@
 package io.crossvenue.router.speed;
 
-import io.crossvenue.replication.peer.Link;
-import java.util.List;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.core.Time;
-import java.util.function.LongSupplier;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.peer.Link;
+import io.crossvenue.replication.peer.Peers;
+import io.crossvenue.router.Codec;
 import io.crossvenue.router.call.Inbox;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import io.crossvenue.replication.peer.Peers;
 import java.util.concurrent.CopyOnWriteArrayList;
-import io.crossvenue.router.Codec;
-import org.jspecify.annotations.Nullable;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Times the round trips between the routers that share a shard, and gathers each one's {@link SpeedMessage.Figures} every
  * second. The time in which either end's thread was held up is taken off a round trip. Otherwise a leader would look slow
@@ -112,7 +113,8 @@ public final class SpeedSurvey {
             end.beginSecond();
         });
         boolean obeys = ordered != SpeedMessage.Stance.WILLING && loop.nowNs() - orderedAtNs < OPERATORS_WORD_LASTS_NS;
-        SpeedMessage.Stance stance = obeys ? ordered : cold ? SpeedMessage.Stance.DECLINING : SpeedMessage.Stance.WILLING;
+        SpeedMessage.Stance stance =
+                obeys ? ordered : cold ? SpeedMessage.Stance.DECLINING : SpeedMessage.Stance.WILLING;
         SpeedMessage.Figures own = new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), stance);
         all.put(self, own);
         List.copyOf(ends.values()).forEach(end -> end.send(own));

@@ -1,8 +1,9 @@
 package io.crossvenue.router.venues;
 
-import java.util.function.Consumer;
 import io.crossvenue.core.Time;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+
 /**
  * A run of logons that a venue has not taken. If it serves another shard meanwhile, it is not down, and the account has
  * probably run out of sessions. That raises an alert, and the venue is then dialled only every few seconds.

@@ -64,7 +64,8 @@ public final class SessionPull implements MassStatus.Reader {
         gateway = new Gateway(venue, shards, 0, time, new QueryTiming() {}, new QueryPace(), new NoLedger());
         patienceEndsNs = time.nowNs() + LOGON_NS;
         gateway.massStatus().read(this);
-        session = new VenueSession(host, time, gateway, pace, dial, this::redial, FailedLogons.OtherShards.UNKNOWN, alert -> {});
+        session = new VenueSession(
+                host, time, gateway, pace, dial, this::redial, FailedLogons.OtherShards.UNKNOWN, alert -> {});
         watch();
     }
 

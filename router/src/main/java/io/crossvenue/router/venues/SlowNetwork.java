@@ -1,18 +1,19 @@
 package io.crossvenue.router.venues;
 
+import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
-import java.util.random.RandomGenerator;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Host;
-import java.util.ArrayDeque;
 import io.crossvenue.platform.LinkQuality;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.Network;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import io.crossvenue.platform.Network;
-import java.util.Deque;
-import io.crossvenue.platform.Address;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import java.nio.ByteBuffer;
+
 /**
  * For fault drills: a network whose outgoing connections can be made slow or lossy, in both directions.
  *
@@ -112,7 +113,8 @@ public record SlowNetwork(Network real, Host host, Function<Address, LinkQuality
                     random = network.host.newRandom();
                 }
                 long nowNs = loop.nowNs();
-                long waitNs = Math.max(lastDueNs - nowNs, network.quality.apply(address).drawNs(random, nowNs - lastWriteNs));
+                long waitNs = Math.max(
+                        lastDueNs - nowNs, network.quality.apply(address).drawNs(random, nowNs - lastWriteNs));
                 lastWriteNs = nowNs;
                 lastDueNs = nowNs + waitNs;
                 held.add(step);

@@ -33,7 +33,7 @@ public final class VenueSession {
     private final Function<OrderSession.Listener, OrderSession> dial;
     private final Consumer<Runnable> ifStillLeading;
     private final SessionLosses losses;
-private final FailedLogons failures;
+    private final FailedLogons failures;
     private Logon current;
     private long redialNs;
     private long afterBriefSessionNs;
@@ -45,7 +45,9 @@ private final FailedLogons failures;
             Gateway gateway,
             SessionPace pace,
             Function<OrderSession.Listener, OrderSession> dial,
-            Consumer<Runnable> ifStillLeading, FailedLogons.OtherShards others, Consumer<String> alert) {
+            Consumer<Runnable> ifStillLeading,
+            FailedLogons.OtherShards others,
+            Consumer<String> alert) {
         this.time = time;
         this.gateway = gateway;
         this.pace = pace;
@@ -54,7 +56,7 @@ private final FailedLogons failures;
         this.dial = dial;
         this.ifStillLeading = ifStillLeading;
         losses = new SessionLosses(host, time, alert);
-failures = new FailedLogons(time, others, alert);
+        failures = new FailedLogons(time, others, alert);
         current = new Logon();
     }
 
@@ -76,7 +78,7 @@ failures = new FailedLogons(time, others, alert);
     private final class Logon implements OrderSession.Listener {
         private final OrderSession session = dial.apply(this);
         private final long dialledNs = time.nowNs();
-private long loggedOnNs;
+        private long loggedOnNs;
         private boolean ended;
 
         @Override
@@ -84,7 +86,7 @@ private long loggedOnNs;
             if (live()) {
                 LOG.info("Logged on to {}", gateway.terms().name());
                 loggedOnNs = time.nowNs();
-failures.end();
+                failures.end();
                 redialNs = pace.redialLeast().toNanos();
                 gateway.connected(session, venueMicros);
             }
@@ -172,8 +174,12 @@ failures.end();
                 LOG.warn("Lost the order session with {} ({}); its children stay reserved", venue, why);
                 gateway.disconnected();
                 losses.add(why);
-            } else { if (redialNs == pace.redialLeast().toNanos()) { LOG.warn("Cannot log on to {} ({}); trying again", venue, why); }
-delayNs = Math.max(delayNs, failures.add(why, dialledNs)); }
+            } else {
+                if (redialNs == pace.redialLeast().toNanos()) {
+                    LOG.warn("Cannot log on to {} ({}); trying again", venue, why);
+                }
+                delayNs = Math.max(delayNs, failures.add(why, dialledNs));
+            }
             // A leader that has been replaced would only throw its successor off the session.
             time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
             redialNs = pace.nextRedialNs(redialNs);

@@ -1,17 +1,16 @@
 package io.crossvenue.server.process;
 
-import java.util.ArrayList;
-import io.crossvenue.replication.NextStep;
-import io.crossvenue.platform.LinkQuality;
-import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.api.http.LocalRouter;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.venue.Guarantees;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.real.RealHost;
 import io.crossvenue.platform.real.TlsProvider;
+import io.crossvenue.replication.NextStep;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementKeeper;
+import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
@@ -21,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -129,25 +129,37 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
         return router.placementKeeper().change(command);
     }
 
-    @Override public List<String> zoneWarnings() {
-Placement placement = router.placement();
-List<String> warnings = new ArrayList<>(Zones.warnings(placement));
-List<String> listed = config.zones();
-List<Integer> differing = placement.active().stream().filter(each -> each < listed.size() && !listed.get(each).isEmpty() && !listed.get(each).equals(placement.routers().get(each).zone())).toList();
-if (!differing.isEmpty() && placement.replicasOf(0).size() > 1) {
-warnings.add(NextStep.after("router " + id + " started with a file that gives routers " + differing + " other zones than the cluster has", "run 'crossvenue admin zones' with the right file, or restart router " + id + " with it"));
-}
-return warnings;
-}
+    @Override
+    public List<String> zoneWarnings() {
+        Placement placement = router.placement();
+        List<String> warnings = new ArrayList<>(Zones.warnings(placement));
+        List<String> listed = config.zones();
+        List<Integer> differing = placement.active().stream()
+                .filter(each -> each < listed.size()
+                        && !listed.get(each).isEmpty()
+                        && !listed.get(each)
+                                .equals(placement.routers().get(each).zone()))
+                .toList();
+        if (!differing.isEmpty() && placement.replicasOf(0).size() > 1) {
+            warnings.add(NextStep.after(
+                    "router " + id + " started with a file that gives routers " + differing
+                            + " other zones than the cluster has",
+                    "run 'crossvenue admin zones' with the right file, or restart router " + id + " with it"));
+        }
+        return warnings;
+    }
 
-@Override
+    @Override
     public boolean hears(int other) {
         return router.placementKeeper().hears(other);
     }
 
-    @Override public void handOverTo(int successor) { router.handOverTo(successor); }
+    @Override
+    public void handOverTo(int successor) {
+        router.handOverTo(successor);
+    }
 
-@Override
+    @Override
     public void handOver() {
         router.handOver();
     }
@@ -187,9 +199,13 @@ return warnings;
         router.isolateFromVenues(on);
     }
 
-    @Override public void slow(LinkQuality toVenues, Map<Integer, LinkQuality> toRouters, long syncNs) { router.slowLinks(toVenues, toRouters); host.slowSyncs(syncNs); }
+    @Override
+    public void slow(LinkQuality toVenues, Map<Integer, LinkQuality> toRouters, long syncNs) {
+        router.slowLinks(toVenues, toRouters);
+        host.slowSyncs(syncNs);
+    }
 
-@Override
+    @Override
     public void skewClock(long millis) {
         host.skewClock(millis);
     }

@@ -70,7 +70,7 @@ public final class RouterProcess implements AutoCloseable {
     private synchronized void open(RouterConfig config, int id) {
         config.requireFinishedInit(id);
         config.requireWitnessInMemory();
-config.requireLastingWitnessApart(id);
+        config.requireLastingWitnessApart(id);
         config.adoptReplicas(id, host);
         RouterEntry entry = config.routers().get(id);
         Tls httpTls = config.httpTls(id);
@@ -81,8 +81,10 @@ config.requireLastingWitnessApart(id);
         host.useTls(TlsProvider.fastest(settings.dataDir()));
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
-// Once the traders have left, since it ends this router's votes.
-stops.push(() -> router.depositWitnesses().completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS).join());
+        // Once the traders have left, since it ends this router's votes.
+        stops.push(() -> router.depositWitnesses()
+                .completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS)
+                .join());
         router.setCold(true);
         rehearsal.whenWarm(() -> router.setCold(false));
         Metrics metrics = new Metrics(host::counts);

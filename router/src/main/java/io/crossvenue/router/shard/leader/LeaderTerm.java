@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.stream.IntStream;
-import io.crossvenue.router.limits.LimitSharing;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
@@ -20,6 +18,7 @@ import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.clock.MajorityClock;
+import io.crossvenue.router.limits.LimitSharing;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +50,7 @@ public final class LeaderTerm implements LeaderListener, Time {
     private final int shard;
     private final MajorityClock clock;
     private final EntryTimer entryTimer;
-private final LimitSharing limits;
+    private final LimitSharing limits;
     private final Map<String, VenueSession> sessions = new LinkedHashMap<>();
 
     /** For each entry that has not committed, the tasks that wait for it. */
@@ -86,8 +86,13 @@ private final LimitSharing limits;
         shard = committed.ids().shard();
         clock = context.clock().ofShard(shard);
         entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
-        limits = new LimitSharing(context.limits(), this, this::execute, shard, context.settings().membership().shards());
-leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
+        limits = new LimitSharing(
+                context.limits(),
+                this,
+                this::execute,
+                shard,
+                context.settings().membership().shards());
+        leader = new Leader(committed, market, context.settings().membership().shards(), this, context.tactics(), this);
         reports = new ReportBacklog(
                 loop::nowNs, () -> leader.ahead().history().restart().closed());
         // Not in this turn: a leader that has just stepped down has yet to send its successor the word.
@@ -120,7 +125,7 @@ leader = new Leader(committed, market, context.settings().membership().shards(),
                 }
 
                 limits.add(leader.gateway(name));
-sessions.put(
+                sessions.put(
                         name,
                         new VenueSession(
                                 context.host(),
@@ -128,18 +133,26 @@ sessions.put(
                                 leader.gateway(name),
                                 venue.adapter().pace(),
                                 context.dialer(loop, shard, venue, terms.logonName(), reports),
-                                this::whenConfirmed, task -> ifOthersLoggedOn(name, task), text -> alert(name, text)));
+                                this::whenConfirmed,
+                                task -> ifOthersLoggedOn(name, task),
+                                text -> alert(name, text)));
             }
         }
     }
 
     private void ifOthersLoggedOn(String venue, Runnable task) {
-IntStream.range(0, context.settings().membership().shards()).filter(other -> other != shard).forEach(other -> context.health().ask(other, (health, desk) -> {
-if (health != null && health.venues().stream().anyMatch(each -> each.name().equals(venue) && each.loggedOn())) { execute(task); }
-}));
-}
+        IntStream.range(0, context.settings().membership().shards())
+                .filter(other -> other != shard)
+                .forEach(other -> context.health().ask(other, (health, desk) -> {
+                    if (health != null
+                            && health.venues().stream()
+                                    .anyMatch(each -> each.name().equals(venue) && each.loggedOn())) {
+                        execute(task);
+                    }
+                }));
+    }
 
-/** Raises an alert that begins with the venue's name. */
+    /** Raises an alert that begins with the venue's name. */
     public void alert(String venue, String text) {
         leader.propose(new ShardCommand.Alert(venue, venue + " " + text));
     }
@@ -238,7 +251,7 @@ if (health != null && health.venues().stream().anyMatch(each -> each.name().equa
         over = true;
         stopAlerting.run();
         leader.close();
-limits.close();
+        limits.close();
         sessions.values().forEach(VenueSession::close);
     }
 

@@ -1,10 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.router.speed.SpeedSurvey;
-import java.util.function.Supplier;
-import io.crossvenue.platform.LinkQuality;
-import io.crossvenue.router.venues.SlowNetwork;
-import io.crossvenue.router.limits.LimitExchange;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
@@ -13,6 +8,7 @@ import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
 import io.crossvenue.router.RouterSettings;
@@ -20,6 +16,8 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
 import io.crossvenue.router.clock.ClusterClock;
 import io.crossvenue.router.feeds.Feeds;
+import io.crossvenue.router.limits.LimitExchange;
+import io.crossvenue.router.speed.SpeedSurvey;
 import io.crossvenue.router.venues.AdapterFaults;
 import io.crossvenue.router.venues.EarlyDialNetwork;
 import io.crossvenue.router.venues.GuardedFeed;
@@ -27,11 +25,13 @@ import io.crossvenue.router.venues.GuardedOrders;
 import io.crossvenue.router.venues.MeteredNetwork;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.SeverableNetwork;
+import io.crossvenue.router.venues.SlowNetwork;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,7 +48,10 @@ public record RouterContext(
         ClusterClock clock,
         RouterLoad load,
         BiConsumer<String, DeskChange> reviser,
-        Health health, LimitExchange limits, SpeedSurvey speed, AtomicBoolean venuesCut,
+        Health health,
+        LimitExchange limits,
+        SpeedSurvey speed,
+        AtomicBoolean venuesCut,
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
@@ -58,7 +61,10 @@ public record RouterContext(
             ClusterClock clock,
             RouterLoad load,
             BiConsumer<String, DeskChange> reviser,
-            Health health, LimitExchange limits, SpeedSurvey speed, Supplier<LinkQuality> toVenues) {
+            Health health,
+            LimitExchange limits,
+            SpeedSurvey speed,
+            Supplier<LinkQuality> toVenues) {
         this(
                 host,
                 settings,
@@ -66,12 +72,16 @@ public record RouterContext(
                 clock,
                 load,
                 reviser,
-                health, limits, speed, new AtomicBoolean(),
+                health,
+                limits,
+                speed,
+                new AtomicBoolean(),
                 new AdapterFaults(host),
                 settings.venues().stream()
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
-                                venue -> new EarlyDialNetwork(new SlowNetwork(host.network(venue.tls()), host, address -> toVenues.get())))));
+                                venue -> new EarlyDialNetwork(
+                                        new SlowNetwork(host.network(venue.tls()), host, address -> toVenues.get())))));
     }
 
     /** The checks on a change that a leader is about to propose. */

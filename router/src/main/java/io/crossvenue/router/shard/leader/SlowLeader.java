@@ -1,15 +1,16 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.router.RouterEvent;
-import java.util.List;
 import io.crossvenue.core.Time;
-import io.crossvenue.replication.Replica;
-import java.util.Optional;
-import io.crossvenue.router.speed.SpeedRanking;
-import io.crossvenue.router.speed.SpeedMessage;
-import java.util.Map;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.replication.Replica;
+import io.crossvenue.router.RouterEvent;
+import io.crossvenue.router.speed.SpeedMessage;
+import io.crossvenue.router.speed.SpeedRanking;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+
 /** Hands a shard over when its {@link SpeedRanking} shows that orders would be quicker elsewhere, and says why in an alert. */
 public final class SlowLeader {
     private static final int FIRST_TERM_SECONDS = 5;
@@ -36,18 +37,28 @@ public final class SlowLeader {
     }
 
     /** Call it each second. The term is null unless this replica leads. */
-    public void consider(Map<Integer, SpeedMessage.Figures> figures, List<Integer> replicas, @Nullable LeaderTerm term, Replica replica) {
+    public void consider(
+            Map<Integer, SpeedMessage.Figures> figures,
+            List<Integer> replicas,
+            @Nullable LeaderTerm term,
+            Replica replica) {
         ranking.add(figures, replicas);
         secondsLed = term == null ? 0 : secondsLed + 1;
         Optional<String> reason = ranking.reasonToLeave(self());
-        if (term == null || reason.isEmpty() || secondsLed < shortestTermSeconds
-                || replicas.stream().noneMatch(other -> reach.isReady(other) && ranking.isWilling(other) && fitnessOf(other) > fitnessOf(self()))) {
+        if (term == null
+                || reason.isEmpty()
+                || secondsLed < shortestTermSeconds
+                || replicas.stream()
+                        .noneMatch(other -> reach.isReady(other)
+                                && ranking.isWilling(other)
+                                && fitnessOf(other) > fitnessOf(self()))) {
             return;
         }
         secondsLed = 0;
         shortestTermSeconds = Math.min(2 * shortestTermSeconds, TERM_SECONDS_MAX);
         context.host().count(RouterEvent.SLOW_LEADER_LEFT);
-        term.leader.propose(new ShardCommand.Alert("speed", "Router " + self() + " hands over to a quicker router: " + reason.get()));
+        term.leader.propose(new ShardCommand.Alert(
+                "speed", "Router " + self() + " hands over to a quicker router: " + reason.get()));
         replica.announceHandOver();
         term.whenCommitted(() -> term.after(SUCCESSOR_DIALS_NS, replica::handOverToFitter));
     }

@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.market.VenueBooks;
 import io.crossvenue.platform.Loop;
@@ -14,8 +12,10 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.VenueContact;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Which venues each replica of a shard can reach, and whether another would be a better leader than this one. Replicas
@@ -40,7 +40,7 @@ public final class VenueReach {
     private final Listener listener;
     private final Map<Integer, VenueContact> others = new HashMap<>();
     private final Set<Integer> ready = new HashSet<>();
-private VenueContact own = VenueContact.NONE;
+    private VenueContact own = VenueContact.NONE;
     private int checksOutdone;
 
     /** The replica whose reach this is. */
@@ -79,9 +79,11 @@ private VenueContact own = VenueContact.NONE;
     }
 
     /** Whether that other replica is caught up. */
-boolean isReady(int router) { return ready.contains(router); }
+    boolean isReady(int router) {
+        return ready.contains(router);
+    }
 
-public int fitnessOf(int router) {
+    public int fitnessOf(int router) {
         return (router == membership.self() ? own : others.getOrDefault(router, VenueContact.NONE)).fitness();
     }
 
@@ -151,14 +153,18 @@ public int fitnessOf(int router) {
                 VenueContact before = others.getOrDefault(link.router(), VenueContact.NONE);
                 feeds.forEach(feed -> feed.logon.otherChanged(before, role.contact()));
                 others.put(link.router(), role.contact());
-if (role.status().ready()) { ready.add(link.router()); } else { ready.remove(link.router()); }
+                if (role.status().ready()) {
+                    ready.add(link.router());
+                } else {
+                    ready.remove(link.router());
+                }
             }
         }
 
         @Override
         protected void unlinked(Link link) {
             others.remove(link.router());
-ready.remove(link.router());
+            ready.remove(link.router());
         }
     }
 }

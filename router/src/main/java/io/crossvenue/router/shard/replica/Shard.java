@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.router.shard.leader.SlowLeader;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -40,6 +39,7 @@ import io.crossvenue.router.shard.history.ArchiveCheck;
 import io.crossvenue.router.shard.leader.DeskCatchUp;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import io.crossvenue.router.shard.leader.RouterContext;
+import io.crossvenue.router.shard.leader.SlowLeader;
 import io.crossvenue.router.shard.leader.VenueReach;
 import io.crossvenue.router.shard.reads.CommittedLedger;
 import io.crossvenue.router.shard.reads.PositionReads;
@@ -72,7 +72,7 @@ public final class Shard implements StateMachine {
     private final ReplicaReads reads;
     private final FrontLinks fronts;
     private final VenueReach reach;
-private final SlowLeader slowLeader;
+    private final SlowLeader slowLeader;
     private final Replica replica;
     private final StateCheck check;
     private final DeskCatchUp deskCatchUp;
@@ -110,8 +110,13 @@ private final SlowLeader slowLeader;
                         .toList(),
                 new Reach());
         reach.start(replication.peers(), ids.shard());
-slowLeader = new SlowLeader(context, reach);
-context.speed().listen(figures -> loop.execute(() -> slowLeader.consider(figures, replication.peers().placement().get().replicasOf(ids.shard()), service == null ? null : service.term, replica())));
+        slowLeader = new SlowLeader(context, reach);
+        context.speed()
+                .listen(figures -> loop.execute(() -> slowLeader.consider(
+                        figures,
+                        replication.peers().placement().get().replicasOf(ids.shard()),
+                        service == null ? null : service.term,
+                        replica())));
         Executor sliced = new SlicedTasks(loop);
         reads = new ReplicaReads(
                 context.host(),
