@@ -69,7 +69,7 @@ class BestPriceTest {
         CLUSTER.setBook("cedar", "C3", "", "0.965 100");
         terminal.await("book C3", "cedar 0.965");
         assertThat(terminal.ok("admin listing C3 alder --min-size 4"))
-                .containsIgnoringWhitespaces("TICK MIN SIZE TAKER MAKER alder - 4 - -");
+                .containsIgnoringWhitespaces("TICK MIN SIZE SIZE STEP TAKER MAKER alder - 4 - - -");
 
         assertThat(terminal.ok("buy C3 100 0.99")).contains("filled 100 of 100 at 0.965 net");
         String small = terminal.json("buy C3 3 0.50 --tif gtc --venues alder,cedar")

@@ -47,6 +47,7 @@ final class ChildCancels {
     private void cancelUnlessAbsent(ChildWatch watch) {
         if (watch.absent) {
             watch.cancelDeferred = true;
+            poller.scheduler.cancelInTurn(watch);
         } else {
             enqueue(watch);
         }
@@ -84,9 +85,8 @@ final class ChildCancels {
      * needs. One goes with such a query, but only on stuck children's share of the queries, which so bounds them.
      */
     void asked(ChildWatch watch, boolean ofStuckShare) {
-        if (watch.cancelDeferred) {
-            time.after(0, () -> cancel(watch));
-        } else if (watch.cancelSentNs != ChildWatch.NEVER
+        if (watch.cancelSentNs != ChildWatch.NEVER
+                && !poller.scheduler.slowCancelsWait()
                 && !watch.acknowledged
                 && !watch.venueOrder.immediate()
                 && time.nowNs() - watch.cancelSentNs >= BLIND_REPEAT_NS

@@ -37,7 +37,7 @@ final class ChildWatch extends Inquiry {
 
     boolean cancelWanted;
     boolean cancelCommitted;
-    /** Its cancel leaves with its next query, or once its venue tells of it. */
+    /** Its cancel leaves in its slow turn, or once its venue tells of it. */
     boolean cancelDeferred;
 
     /** The size that this leader wants it reduced to, until its venue has confirmed that; else 0. */

@@ -69,6 +69,9 @@ final class MessageScheduler {
     private final QuerySender sendQuery;
     private final Runnable queriesBackedUp;
     private final CancelBacklog cancels = new CancelBacklog();
+    /** For children that their venue has denied having. They go at the share of stuck children, but wait for no query. */
+    private final Set<ChildWatch> slowCancels = new LinkedHashSet<>();
+
     private final Set<ChildWatch> urgent = new LinkedHashSet<>();
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
@@ -93,6 +96,7 @@ final class MessageScheduler {
     private LearnedLimit messages;
     private LearnedLimit queries;
     private TokenBucket stuckQueries;
+    private long slowCancelNs;
     private boolean retrying;
     private long turnStartNs;
     private int sentInTurn;
@@ -193,8 +197,19 @@ final class MessageScheduler {
 
     /** The child's distance from the market is worked out only if other cancels are waiting. */
     void cancel(ChildWatch watch, IntSupplier distance) {
+        slowCancels.remove(watch);
         cancels.add(watch, cancels.isEmpty() ? 0 : distance.getAsInt());
         pump();
+    }
+
+    void cancelInTurn(ChildWatch watch) {
+        slowCancelNs = slowCancels.isEmpty() ? time.nowNs() : slowCancelNs;
+        slowCancels.add(watch);
+        pump();
+    }
+
+    boolean slowCancelsWait() {
+        return !slowCancels.isEmpty();
     }
 
     void heardOf(ChildWatch watch) {
@@ -271,6 +286,7 @@ final class MessageScheduler {
         cancelsUnanswered.remove(watch);
         urgent.remove(watch);
         stuck.remove(watch);
+        slowCancels.remove(watch);
         sweeps.remove(watch);
     }
 
@@ -279,6 +295,7 @@ final class MessageScheduler {
         cancelsUnanswered.clear();
         urgent.clear();
         stuck.clear();
+        slowCancels.clear();
         sweeps.clear();
         strayCancels.clear();
         sideQueries.clear();
@@ -296,6 +313,7 @@ final class MessageScheduler {
             takeMessage(costs.cancel());
             first(strayCancels.values()).run();
         }
+        sendSlowCancels(now);
         while (askPressing(KEPT_FOR_CANCELS, now)) {
             // Each call sends one query.
         }
@@ -308,6 +326,7 @@ final class MessageScheduler {
         }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
+                && slowCancels.isEmpty()
                 && pages.isEmpty()
                 && sideQueries.isEmpty()
                 && urgent.isEmpty()
@@ -345,6 +364,16 @@ final class MessageScheduler {
             takeMessage(costs.cancel());
             cancelsUnanswered.add(watch);
             sendCancel.accept(watch);
+        }
+    }
+
+    private void sendSlowCancels(long now) {
+        long everyNs = (long) (1e9 / (STUCK_SHARE * messages.perSec()));
+        slowCancelNs = Math.max(slowCancelNs, now - everyNs - RETRY_NS); // Turns that were missed are not made up.
+        while (!slowCancels.isEmpty() && now - slowCancelNs >= everyNs && roomForMessage(KEPT_FOR_EXPIRIES, now)) {
+            slowCancelNs += everyNs;
+            takeMessage(costs.cancel());
+            sendCancel.accept(first(slowCancels));
         }
     }
 

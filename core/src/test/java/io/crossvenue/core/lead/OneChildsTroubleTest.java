@@ -109,6 +109,18 @@ class OneChildsTroubleTest {
     }
 
     @Test
+    void theCancelsOfLostChildrenDoNotWaitForQueriesWhereThoseAreFew() {
+        TestShard shard = withFortyLostChildren();
+        shard.change(new DeskChange.PutVenues(List.of(new VenueTerms("A", Finality.NONE, 100, 1_000, 5, Fees.FREE))));
+        shard.a.cancels.clear();
+
+        shard.newLeader();
+        shard.waitMillis(250);
+
+        assertThat(shard.a.cancels).containsAll(shard.a.orders);
+    }
+
+    @Test
     void aChildThatItsVenueHasNotDeniedIsCancelledAtTheLogonHoweverOldItIs() {
         TestShard shard = withFortyLostChildren();
         shard.cancel(shard.submit(TestOrders.on("A", TestOrders.terms(Side.BUY, 100, 5_200, TimeInForce.GTC))));
