@@ -26,3 +26,25 @@ The first 20 campaign seeds with two of four venues speaking the protocol had 13
 - **One lost read hid a venue's books for 5 s,** because markets were read one request at a time. A read is now repeated after 300 ms.
 - **The audit could not see that an order was held for an operator.** It looks for a query about the child in the venue's record, and a search by ticker names no child. A search now carries the child's id in a header.
 - **Kalshi does not list a rejected order.** That was a wrong guess: a reject whose answer is lost is as unknowable as a lost order. The audit now knows that of such a venue.
+
+## Held against what others wrote
+
+None of this material is in the project. Everything ran on loopback, with the SDK's base URL overridden and its sockets confined to that address.
+
+| Check | Result |
+|---|---|
+| The official `kalshi-typescript` 3.30.0, with an RSA key, on the simulated venue | It listed markets, bought 2.37 of 10.50, cancelled the rest, read the order, its fill and the balance, and had an order refused by a triggered group. It has no WebSocket. |
+| Every message of that run, and of one run of the adapter, against the OpenAPI and AsyncAPI schemas | All 283 were valid, over 11 endpoints and 7 kinds of frame. 190 of them were commands and their answers. Deleting a group was not among them. |
+| Recorded frames from `dilettante-trading/polyoxide` (45) and `josephsapinoso/kalshi-cockpit` (269), replayed to the feed | Its 13 books and 1,124 levels equalled a separate sum of the frames. |
+| That first project's Ed25519 vector | The same signature |
+| Kalshi's worked example of rounding | $0.005, as published. `CashRoundingTest` keeps it. |
+| 33 real fills from the second project | The simulated venue's rule gives 32 fees exactly: 22 at a rate of 0.07, and 10 at 0.035. The router's, which ignores the side, is higher on two of those. The other fill was charged $0.0001 more than the rule gives, which is not explained. |
+
+The recordings also showed a mistake. A real 429 has the body `{"error": "too many requests"}`, with no code, although the documentation gives it one. The adapter took any error without a code for a proxy's, so each such refusal would have needed an operator.
+
+None of this tests how Kalshi orders a fence against a late order, or how far its reads lag. Kalshi's refund of accumulated rounding is not simulated, and can only lower a fee.
+
+## On real processes
+
+`failover` (seed 460201) and `chaos` (seed 460202) passed the audit with alder and cedar speaking the protocol, each limited to 120 messages a second. The runs had 40 orders a second, 200 contracts and 3,000 book updates a second, all on two cores.
+They left 3 of 2,390 and 13 of 6,554 orders paused for an operator.

@@ -172,7 +172,8 @@ public final class KalshiFeed implements FeedSession {
         public void message(String type, JsonNode body) {
             MarketBook book = books.get(body.path("market_ticker").asText(""));
             if (type.equals("ok")) {
-                throughMicros = stream.venueMicros() - lagMicros;
+                // A lag that has just grown must not make the feed seem silent.
+throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), stream.venueMicros() - lagMicros);
             } else if (book != null && type.equals("orderbook_snapshot")) {
                 book.snapshot(body);
             } else if (book != null && type.equals("orderbook_delta")) {

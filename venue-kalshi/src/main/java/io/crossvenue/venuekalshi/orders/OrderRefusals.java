@@ -15,10 +15,10 @@ final class OrderRefusals {
 
     private OrderRefusals() {}
 
-    /** An error with no code may be a proxy's, which cannot know what became of the order. */
+    /** An error with no code may be a proxy's, which cannot know what became of the order. But Kalshi's own 429 has been seen with none. */
     static boolean isFinal(RestAnswer answer) {
         return answer.unsent()
-                || (REFUSING_STATUSES.contains(answer.status())
+                || answer.rateLimited() || (REFUSING_STATUSES.contains(answer.status())
                         && !answer.code().isEmpty()
                         && !UNCLEAR_CODES.contains(answer.code()));
     }
