@@ -21,8 +21,8 @@ The sources were a mirror of its documentation (`justrhoto/kalshi-docs`) and its
 
 The first 20 campaign seeds with two of four venues speaking the protocol had 13 failures.
 
-- **A fee that the desk was not told of broke limits.** The campaign gives a listing its own fee, which our binary feed publishes and Kalshi's does not. The campaign no longer draws that for this protocol, and the manual says that the operator must set it.
-  Reading each series' multiplier would close the gap, and is not done.
+- **A fee that the desk was not told of broke limits.** The first adapter read no fees. It now reads each event's and series' multiplier, which also ranks a cheaper series rightly.
+  The campaign's own fee for a listing is rounded to a cent, which Kalshi's protocol cannot state, so it is not drawn for such a venue.
 - **One lost read hid a venue's books for 5 s,** because markets were read one request at a time. A read is now repeated after 300 ms.
 - **The audit could not see that an order was held for an operator.** It looks for a query about the child in the venue's record, and a search by ticker names no child. A search now carries the child's id in a header.
 - **Kalshi does not list a rejected order.** That was a wrong guess: a reject whose answer is lost is as unknowable as a lost order. The audit now knows that of such a venue.
@@ -34,7 +34,7 @@ None of this material is in the project. Everything ran on loopback, with the SD
 | Check | Result |
 |---|---|
 | The official `kalshi-typescript` 3.30.0, with an RSA key, on the simulated venue | It listed markets, bought 2.37 of 10.50, cancelled the rest, read the order, its fill and the balance, and had an order refused by a triggered group. It has no WebSocket. |
-| Every message of that run, and of one run of the adapter, against the OpenAPI and AsyncAPI schemas | All 283 were valid, over 11 endpoints and 7 kinds of frame. 190 of them were commands and their answers. Deleting a group was not among them. |
+| Every message of that run, and of one run of the adapter, against the OpenAPI and AsyncAPI schemas | All 312 were valid, over 14 endpoints and 7 kinds of frame. 212 of them were commands and their answers. Deleting a group was not among them. |
 | Recorded frames from `dilettante-trading/polyoxide` (45) and `josephsapinoso/kalshi-cockpit` (269), replayed to the feed | Its 13 books and 1,124 levels equalled a separate sum of the frames. |
 | That first project's Ed25519 vector | The same signature |
 | Kalshi's worked example of rounding | $0.005, as published. `CashRoundingTest` keeps it. |

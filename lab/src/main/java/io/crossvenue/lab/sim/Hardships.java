@@ -19,7 +19,8 @@ final class Hardships {
         TIGHT_LIMITS_BESIDE_A_STANDING_BOOK(0.04),
         CANCEL_ON_DISCONNECT(0.04),
         CANCEL_BY_HAND(0.08),
-        FRACTIONS(0.2);
+        FRACTIONS(0.2),
+        KALSHI(0.05);
 
         private final double shareOfSeeds;
 
@@ -58,6 +59,7 @@ final class Hardships {
             case TIGHT_LIMITS_BESIDE_A_STANDING_BOOK -> tightenLimits();
             case CANCEL_ON_DISCONNECT -> disconnect();
             case CANCEL_BY_HAND -> cancelByHand();
+            case KALSHI -> speakKalshi(anyVenue());
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
         }
     }
@@ -70,6 +72,12 @@ final class Hardships {
         set(venue, "sizeStep", "'0.01'");
         set(venue, "fee.roundTo", pick("'0.0001'", "'0.000001'"));
         set(venue, "fee.rounding", pick("cash", "cash", "up", "half-even"));
+    }
+
+    /** Kalshi's protocol cannot state the fee that a seed may have drawn for a listing. */
+    private void speakKalshi(String venue) {
+        set(venue, "protocol", "kalshi");
+        sets.removeIf(each -> each.startsWith("venues." + venue + ".listings.C0.fee"));
     }
 
     private void showPhantoms() {

@@ -152,7 +152,7 @@ public final class SetupGenerator {
         perhaps(0.3, key + "selfTrade", "cancel-resting");
         perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
         perhaps(0.2, key + "listings.C0.tick", "'0.001'");
-        // Kalshi's feed states no fee, so there the desk has to be told.
+        // Kalshi's protocol cannot state this fee.
         boolean publishesFees =
                 Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.FIX;
         perhaps(

@@ -55,6 +55,25 @@ class KalshiRunTest {
                         .toList());
     }
 
+    @Test
+    void aMarketThatChargesMoreThanTheDeskExpectsBreaksNoLimit() throws IOException {
+        Report report = run(
+                "venues.alder.listings.C0.fee={taker: {quadratic: '0.14'}, roundTo: '0.0001', rounding: cash}",
+                "faults={lostAnswer: 0, lateAnswer: 0}");
+
+        assertThat(report.violations()).isEmpty();
+        assertThat(ofAlder("order"))
+                .anyMatch(order -> order.get("contract").asText().equals("C0"));
+    }
+
+    @Test
+    void childrenKeepWithinTheBalanceThatTheVenueStates() throws IOException {
+        Report report = run("venues.alder.cash='0'", "faults={lostAnswer: 0, lateAnswer: 0}");
+
+        assertThat(report.counts().get("acknowledged")).isGreaterThan(100);
+        assertThat(ofAlder("order")).isEmpty();
+    }
+
     private Report run(String... sets) {
         String[] all = Stream.concat(
                         Stream.of("venues.alder.protocol=kalshi", "venues.cedar.protocol=kalshi"), Stream.of(sets))

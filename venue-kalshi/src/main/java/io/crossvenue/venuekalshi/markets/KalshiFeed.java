@@ -29,6 +29,7 @@ public final class KalshiFeed implements FeedSession {
     private static final long BEAT_NS = 200 * Time.MILLIS;
     private static final long POLL_NS = 1_000 * Time.MILLIS;
     private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
+    private static final long FEE_TURN_NS = 250 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
 
     private final Loop loop;
@@ -36,6 +37,7 @@ public final class KalshiFeed implements FeedSession {
     private final Listener router;
     private final KalshiStream stream;
     private final RestPool reads;
+    private final MarketFees fees;
     private final Map<String, MarketBook> books = new HashMap<>();
     private final Deque<MarketBook> inTurn = new ArrayDeque<>();
     private final Set<MarketBook> toRead = new LinkedHashSet<>();
@@ -62,6 +64,7 @@ public final class KalshiFeed implements FeedSession {
         this.router = router;
         loop = account.loop();
         reads = new RestPool(account, account.reads());
+        fees = new MarketFees(loop, reads);
         stream = new KalshiStream(account, account.marketStream(), BEAT_NS, new Frames());
     }
 
@@ -89,6 +92,13 @@ public final class KalshiFeed implements FeedSession {
         MarketBook book = new MarketBook(ticker, router);
         inTurn.add(book);
         return book;
+    }
+
+    private void readFees() {
+        if (!closed) {
+            fees.turn();
+            loop.schedule(FEE_TURN_NS, this::readFees);
+        }
     }
 
     private void poll() {
@@ -152,6 +162,7 @@ public final class KalshiFeed implements FeedSession {
             book.describe(market);
             if (market != null && market.state() == SymbolState.OPEN && !book.subscribed) {
                 book.subscribed = true;
+                fees.follow(book, market.event());
                 added.add(book.ticker);
             }
         }
@@ -166,6 +177,7 @@ public final class KalshiFeed implements FeedSession {
             stream.subscribe("market_lifecycle_v2", KalshiJson.object());
             router.opened();
             poll();
+            readFees();
         }
 
         @Override
@@ -173,7 +185,7 @@ public final class KalshiFeed implements FeedSession {
             MarketBook book = books.get(body.path("market_ticker").asText(""));
             if (type.equals("ok")) {
                 // A lag that has just grown must not make the feed seem silent.
-throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), stream.venueMicros() - lagMicros);
+                throughMicros = Math.max(Math.max(throughMicros, saidMicros + 1), stream.venueMicros() - lagMicros);
             } else if (book != null && type.equals("orderbook_snapshot")) {
                 book.snapshot(body);
             } else if (book != null && type.equals("orderbook_delta")) {

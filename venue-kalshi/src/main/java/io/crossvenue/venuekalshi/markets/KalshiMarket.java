@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 record KalshiMarket(
         String ticker,
+        String event,
         FeedSession.SymbolState state,
         int tick,
         @Nullable Integer exchange,
@@ -29,6 +30,7 @@ record KalshiMarket(
         }
         return new KalshiMarket(
                 KalshiJson.text(json, "ticker"),
+                KalshiJson.text(json, "event_ticker"),
                 switch (status) {
                     case "active" -> FeedSession.SymbolState.OPEN;
                     case "closed", "determined", "disputed", "amended", "finalized" -> FeedSession.SymbolState.CLOSED;

@@ -3,6 +3,7 @@ package io.crossvenue.venuekalshi.markets;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.core.desk.ListingTerms;
+import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +22,7 @@ final class MarketBook {
     private boolean described;
     private @Nullable KalshiMarket market;
     private boolean hasSnapshot;
+    private @Nullable FeeSchedule fee;
 
     MarketBook(String ticker, FeedSession.Listener router) {
         this.ticker = ticker;
@@ -39,6 +41,15 @@ final class MarketBook {
             described = true;
             market = latest;
             show();
+        }
+    }
+
+    void charge(@Nullable FeeSchedule latest) {
+        if (!Objects.equals(fee, latest)) {
+            fee = latest;
+            if (market != null && shown()) {
+                router.terms(key, new ListingTerms(market.tick(), 0, fee));
+            }
         }
     }
 
@@ -80,7 +91,7 @@ final class MarketBook {
             router.reset(key, FeedSession.SymbolState.OPEN);
             bids.forEach((price, size) -> router.level(key, true, price, size));
             asks.forEach((price, size) -> router.level(key, false, price, size));
-            router.terms(key, new ListingTerms(market.tick(), 0, null));
+            router.terms(key, new ListingTerms(market.tick(), 0, fee));
         }
     }
 

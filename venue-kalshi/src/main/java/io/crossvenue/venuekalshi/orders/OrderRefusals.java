@@ -18,7 +18,8 @@ final class OrderRefusals {
     /** An error with no code may be a proxy's, which cannot know what became of the order. But Kalshi's own 429 has been seen with none. */
     static boolean isFinal(RestAnswer answer) {
         return answer.unsent()
-                || answer.rateLimited() || (REFUSING_STATUSES.contains(answer.status())
+                || answer.rateLimited()
+                || (REFUSING_STATUSES.contains(answer.status())
                         && !answer.code().isEmpty()
                         && !UNCLEAR_CODES.contains(answer.code()));
     }
@@ -39,7 +40,7 @@ final class OrderRefusals {
             case "market_inactive" -> "closed";
             case "EXPIRED_TIMESTAMP" -> "too-late";
             case "invalid_price", "invalid_order_size" -> "invalid";
-            case "insufficient_balance", "insufficient_shard_balance" -> "no-funds";
+            case "insufficient_balance", "insufficient_shard_balance" -> VenueReport.Found.NO_FUNDS;
             case "exceeded_order_group_contracts_limit", "order_group_not_found" -> FENCED;
             default -> answer.details().equals("post only cross") ? "would-take" : answer.code();
         };

@@ -23,11 +23,9 @@ import io.crossvenue.venuefix.orders.Request;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.crossvenue.venuekalshi.wire.SigningKey;
 import io.netty.handler.codec.http.FullHttpRequest;
-import java.math.BigDecimal;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -36,7 +34,7 @@ import java.util.regex.Pattern;
 /** One port that stands for Kalshi's trading host, its read host and its stream for users. It routes each call. */
 public final class KalshiPort implements OrderPort {
     private static final int CONNECTIONS_MAX = 4_096;
-    private static final Pattern ID = Pattern.compile("(?<=/orders/|/order_groups/)(?!create)[^/]+");
+    private static final Pattern ID = Pattern.compile("(?<=/orders/|/order_groups/|/series/)(?!create)[^/]+");
 
     final DeskKey key;
     final AccountOrders orders;
@@ -139,6 +137,8 @@ public final class KalshiPort implements OrderPort {
             case "GET /portfolio/fills" -> query(call, id, () -> portfolio.fills(call));
             case "GET /portfolio/balance" -> () -> call.answer(200, balance());
             case "GET /markets" -> query(call, id, () -> markets.markets(call));
+            case "GET /events" -> query(call, id, () -> markets.events(call));
+            case "GET /series/ID" -> query(call, id, () -> markets.series(id));
             case "GET /exchange/status" -> query(call, id, markets::status);
             case "GET /exchange/user_data_timestamp" ->
                 query(call, id, () -> KalshiJson.object().put("as_of_time", KalshiJson.timeText(orders.asOfMicros())));
@@ -219,10 +219,11 @@ public final class KalshiPort implements OrderPort {
 
     /** A venue that takes any order shows a billion dollars. */
     private JsonNode balance() {
-        BigDecimal cash = Objects.requireNonNullElse(account.cash(), BigDecimal.valueOf(1_000_000_000));
+        Account.Balance balance = account.balance();
+        long micros = balance == null ? 1_000_000_000_000_000L : balance.freeMicros();
         return KalshiJson.object()
-                .put("balance", cash.movePointRight(2).longValue())
-                .put("balance_dollars", cash.setScale(6).toPlainString())
+                .put("balance", micros / 10_000)
+                .put("balance_dollars", KalshiJson.moneyText(micros))
                 .put("portfolio_value", 0)
                 .put("updated_ts", context.clock().now() / 1_000_000);
     }

@@ -5,14 +5,17 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.BookSide;
 import io.crossvenue.venue.book.Books;
+import io.crossvenue.venue.config.Fee;
 import io.crossvenue.venue.feed.Feed;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.feed.Trading;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The venue's contracts as Kalshi's markets, which all belong to one event of one series, and its status. */
+/** The venue's contracts as Kalshi's markets, and its status. They belong to one series, and to one event unless they have a fee of their own. */
 final class MarketReads {
     private static final String SERIES = "SIM";
     private static final String EVENT = "SIM-EVENT";
@@ -49,9 +52,11 @@ final class MarketReads {
                         .mapToInt(context::contract)
                         .sorted()
                         .distinct();
-        boolean ours = call.allows("series_ticker", SERIES) && call.allows("event_ticker", EVENT);
-        int[] shown = named.filter(
-                        contract -> ours && contract > after && feed.books().trading(contract) != Trading.UNLISTED)
+        boolean ours = call.allows("series_ticker", SERIES);
+        int[] shown = named.filter(contract -> ours
+                        && contract > after
+                        && call.allows("event_ticker", eventOf(contract))
+                        && feed.books().trading(contract) != Trading.UNLISTED)
                 .filter(contract ->
                         call.allows("status", feed.books().trading(contract) == Trading.OPEN ? "open" : "closed"))
                 .limit(call.limit())
@@ -70,7 +75,7 @@ final class MarketReads {
         int tick = feed.books().listings().of(contract).tick();
         ObjectNode json = KalshiJson.object()
                 .put("ticker", ticker)
-                .put("event_ticker", EVENT)
+                .put("event_ticker", eventOf(contract))
                 .put("market_type", "binary")
                 .put("yes_sub_title", "Simulated " + ticker)
                 .put(
@@ -100,6 +105,65 @@ final class MarketReads {
         best(json, feed.books().side(contract, true), "yes_bid", "no_ask", 0);
         best(json, feed.books().side(contract, false), "yes_ask", "no_bid", Books.DOLLAR);
         return payout == null ? json : json.put("settlement_value_dollars", KalshiJson.priceText(payout));
+    }
+
+    JsonNode events(RestCall call) {
+        ObjectNode page = KalshiJson.object().put("cursor", "");
+        ArrayNode events = page.putArray("events");
+        for (String ticker : call.text("tickers").split(",", -1)) {
+            Fee own = ticker.matches(EVENT + "[0-9]{1,7}")
+                    ? feed.books()
+                            .listings()
+                            .of(Integer.parseInt(ticker.substring(EVENT.length())))
+                            .fee()
+                    : null;
+            if (own != null || ticker.equals(EVENT)) {
+                ObjectNode event = events.addObject()
+                        .put("event_ticker", ticker)
+                        .put("series_ticker", SERIES)
+                        .put("mutually_exclusive", false);
+                Stream.of("title", "sub_title", "collateral_return_type").forEach(field -> event.put(field, ""));
+                event.putArray("settlement_sources");
+                if (own != null) {
+                    charge(event, own, "_override");
+                }
+            }
+        }
+        return page;
+    }
+
+    JsonNode series(String ticker) {
+        if (!ticker.equals(SERIES)) {
+            throw new ApiError(404, "not_found");
+        }
+        ObjectNode series = KalshiJson.object().put("ticker", SERIES);
+        Stream.of("frequency", "title", "category", "contract_url", "contract_terms_url")
+                .forEach(field -> series.put(field, ""));
+        Stream.of("categories", "tags", "settlement_sources", "additional_prohibitions")
+                .forEach(series::putArray);
+        charge(series, context.settings().fee(), "");
+        return KalshiJson.object().set("series", series);
+    }
+
+    private String eventOf(int contract) {
+        return feed.books().listings().of(contract).fee() == null ? EVENT : EVENT + contract;
+    }
+
+    /** A fee that Kalshi's quadratic kinds cannot describe is called flat, which tells a client nothing. */
+    private static void charge(ObjectNode json, Fee fee, String suffix) {
+        BigDecimal taker = fee.taker().quadratic();
+        BigDecimal maker = fee.maker().quadratic();
+        boolean quadratic = Stream.of(fee.taker(), fee.maker())
+                        .allMatch(terms ->
+                                terms.flat().signum() == 0 && terms.notional().signum() == 0)
+                && maker.multiply(BigDecimal.valueOf(4)).compareTo(taker) <= 0;
+        json.put(
+                        "fee_type" + suffix,
+                        !quadratic ? "flat" : maker.signum() > 0 ? "quadratic_with_maker_fees" : "quadratic")
+                .put(
+                        "fee_multiplier" + suffix,
+                        taker.divide(new BigDecimal("0.07"), 9, RoundingMode.DOWN)
+                                .doubleValue());
     }
 
     static String result(int payout) {

@@ -1,0 +1,164 @@
+package io.crossvenue.venuekalshi.markets;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venuekalshi.link.RestPool;
+import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads what each market charges. A fee belongs to a series, and an event may override it. A market names only its event, so
+ * events are read first. It makes one read at each turn, of whatever has waited longest.
+ */
+final class MarketFees {
+    /** Kalshi's API gives only multipliers of this rate, which is in its fee schedule. It is in millionths. */
+    private static final BigDecimal TAKER_RATE = BigDecimal.valueOf(70_000);
+
+    private static final long ROUND_TO_MICROS = 100;
+    private static final int EVENTS_PER_READ = 50;
+    private static final long FRESH_NS = 300_000 * Time.MILLIS;
+
+    private final Loop loop;
+    private final RestPool reads;
+    private final Map<String, Source> events = new LinkedHashMap<>();
+    private final Map<String, Source> series = new LinkedHashMap<>();
+
+    /** An event or a series. */
+    private static final class Source {
+        final String ticker;
+        final Set<MarketBook> books = new LinkedHashSet<>();
+        long staleFromNs;
+
+        @Nullable
+        Source series;
+
+        @Nullable
+        String type;
+
+        @Nullable
+        BigDecimal multiplier;
+
+        Source(String ticker, long nowNs) {
+            this.ticker = ticker;
+            staleFromNs = nowNs;
+        }
+
+        void read(JsonNode json, String suffix) {
+            JsonNode number = json.path("fee_multiplier" + suffix);
+            type = json.path("fee_type" + suffix).textValue();
+            multiplier = number.isNumber() ? number.decimalValue() : null;
+        }
+    }
+
+    MarketFees(Loop loop, RestPool reads) {
+        this.loop = loop;
+        this.reads = reads;
+    }
+
+    void follow(MarketBook book, String eventTicker) {
+        Source event = sourceIn(events, eventTicker);
+        if (event.books.add(book)) {
+            book.charge(feeOf(event));
+        }
+    }
+
+    void turn() {
+        List<Source> dueEvents = due(events, EVENTS_PER_READ);
+        List<Source> dueSeries = due(series, 1);
+        if (!dueSeries.isEmpty()
+                && (dueEvents.isEmpty() || dueSeries.get(0).staleFromNs - dueEvents.get(0).staleFromNs < 0)) {
+            readSeries(dueSeries.get(0));
+        } else if (!dueEvents.isEmpty()) {
+            readEvents(dueEvents);
+        }
+    }
+
+    private void readEvents(List<Source> batch) {
+        String tickers = batch.stream().map(event -> event.ticker).collect(Collectors.joining(","));
+        read(RestPool.uri("/events", "tickers", tickers, "limit", EVENTS_PER_READ), batch, body -> {
+            for (JsonNode json : body.path("events")) {
+                Source event = events.get(json.path("event_ticker").asText());
+                if (event != null) {
+                    event.read(json, "_override");
+                    event.series = sourceIn(series, KalshiJson.text(json, "series_ticker"));
+                    publish(event);
+                }
+            }
+        });
+    }
+
+    private void readSeries(Source one) {
+        read("/series" + RestPool.segment(one.ticker), List.of(one), body -> {
+            one.read(body.path("series"), "");
+            events.values().stream().filter(event -> one.equals(event.series)).forEach(MarketFees::publish);
+        });
+    }
+
+    /** What fails goes to the back, so that it holds up nothing else. */
+    private void read(String uri, List<Source> sources, Consumer<JsonNode> then) {
+        sources.forEach(source -> source.staleFromNs = loop.nowNs());
+        reads.get(uri, answer -> {
+            if (answer.ok()) {
+                sources.forEach(source -> source.staleFromNs = loop.nowNs() + FRESH_NS);
+                then.accept(answer.body());
+            }
+        });
+    }
+
+    private Source sourceIn(Map<String, Source> sources, String ticker) {
+        return sources.computeIfAbsent(ticker, unused -> new Source(ticker, loop.nowNs()));
+    }
+
+    private List<Source> due(Map<String, Source> sources, int most) {
+        long now = loop.nowNs();
+        return sources.values().stream()
+                .filter(source -> now - source.staleFromNs >= 0)
+                .sorted(Comparator.comparingLong(source -> source.staleFromNs - now))
+                .limit(most)
+                .toList();
+    }
+
+    private static void publish(Source event) {
+        FeeSchedule fee = feeOf(event);
+        event.books.forEach(book -> book.charge(fee));
+    }
+
+    /** Null if it is not yet known, or is of a kind whose rates the API does not give. */
+    private static @Nullable FeeSchedule feeOf(Source event) {
+        Source usual = Objects.requireNonNullElse(event.series, event);
+        String type = event.type == null || event.type.isEmpty() ? usual.type : event.type;
+        BigDecimal multiplier = event.multiplier == null ? usual.multiplier : event.multiplier;
+        if (type == null || multiplier == null) {
+            return null;
+        }
+        long taker = TAKER_RATE
+                .multiply(multiplier)
+                .setScale(0, RoundingMode.CEILING)
+                .longValue();
+        return switch (type) {
+            case "quadratic" -> schedule(taker, 0);
+            case "quadratic_with_maker_fees" -> schedule(taker, (taker + 3) / 4);
+            case "quadratic_with_combo_maker_fees" -> schedule(taker, (taker + 1) / 2);
+            default -> null;
+        };
+    }
+
+    private static FeeSchedule schedule(long taker, long maker) {
+        return new FeeSchedule(new FeeRates(taker, 0, 0), new FeeRates(maker, 0, 0), ROUND_TO_MICROS, Rounding.CASH);
+    }
+}
