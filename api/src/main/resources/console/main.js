@@ -4,6 +4,8 @@ import { routers } from "./net/routers.js";
 import { signOut } from "./net/session.js";
 import { OrderStream } from "./net/stream.js";
 import { startOperations } from "./operations/page.js";
+import { startDeskPositions } from "./positions/desk.js";
+import { startOwnPositions } from "./positions/own.js";
 import { startExecution } from "./reports/execution.js";
 import { startSearch } from "./reports/search.js";
 import { signIn } from "./sign-in.js";
@@ -15,7 +17,7 @@ import { shortcuts, startKeyboard } from "./ui/keyboard.js";
 import { setVenues } from "./ui/venues.js";
 
 /** Each role's pages, the first of which opens. @type {Record<string, string[]>} */
-const PAGES = { trader: ["trade"], operator: ["trade", "operations", "reports"], auditor: ["reports", "operations"] };
+const PAGES = { trader: ["trade", "positions"], operator: ["trade", "operations", "reports", "positions"], auditor: ["reports", "operations", "positions"] };
 
 routers.watch();
 const me = await signIn(async () => {
@@ -27,6 +29,7 @@ const me = await signIn(async () => {
 let { role } = me;
 
 function showPage() {
+  for (const id of ["exposure", "balances"]) byId(id).hidden = role === "trader";
   const pages = PAGES[role];
   const shown = pages.find((page) => location.hash === `#${page}`) ?? pages[0];
   document.body.dataset.role = role;
@@ -70,6 +73,8 @@ const kills = watchKills((signedIn) => {
   showPage();
 });
 startTrade(me, orders);
+startOwnPositions();
+startDeskPositions();
 // It asks for nothing while it is hidden.
 startOperations(() => kills.restart());
 startExecution();

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.function.BiConsumer;
 import picocli.CommandLine.Mixin;
@@ -65,6 +67,15 @@ public abstract class ApiCommand implements Callable<Integer> {
             out().println(answer);
         } else {
             forPeople.accept(new Printer(out()), answer);
+        }
+    }
+
+    protected final void printFile(Path file) throws IOException {
+        try (var rows = Files.newBufferedReader(file)) {
+            rows.transferTo(out());
+        }
+        if (out().checkError()) {
+            throw new IOException("the export could not be written to standard output");
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -203,6 +204,12 @@ class HttpApiTest {
         api.call(409, operator, "retireContract", "", "SNOW");
         api.call(200, trader, "listPositions", "");
         api.call(200, operator, "listBalances", "");
+        api.call(
+                200,
+                operator,
+                "exportStatement",
+                "",
+                "from=" + Instant.now().minusSeconds(600) + "&to=" + Instant.now());
         api.call(
                 200,
                 operator,

@@ -4,10 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(180)
 class PositionCommandsTest {
@@ -64,6 +69,48 @@ class PositionCommandsTest {
         assertThat(order.path("filled").asInt()).isEqualTo(100);
         terminal.await("admin balances", "cedar 0.");
         terminal.await("admin health", "too little cash");
+    }
+
+    @Test
+    void aStatementIsCutByTheTimeOfBooking() throws Exception {
+        CLUSTER.setBook("alder", "C2", "", "0.50 500");
+        terminal.await("book C2", "alder 0.50");
+        terminal.ok("admin adjust T0 C2 alder 40 0.25 --id opening");
+        var cut = Instant.parse(
+                        terminal.json("buy C2 100 0.60").path("createdAt").asText())
+                .atZone(ZoneId.of("UTC"));
+        terminal.ok("admin resolve C2 --payout 1");
+        String command = "admin statement --cut-off " + cut.toLocalTime() + " --date ";
+
+        assertThat(terminal.ok(command + cut.toLocalDate()))
+                .contains("T0,C2,alder,0,1,40,0,0.00,0.00,-10.00,40,1.00,30.00");
+        assertThat(terminal.ok(command + cut.toLocalDate().plusDays(1)))
+                .contains("T0,C2,alder,40,1,100,0,1.75,140.00,88.25,0,1.00,78.25");
+        assertThat(terminal.ok(command + cut.toLocalDate().plusDays(2))).doesNotContain("C2");
+        assertThat(terminal.refused("admin statement --date 2020-01-01")).contains("retentionDays");
+    }
+
+    @Test
+    void reconcilingACsvFindsAPositionThatDiffersAndBooksItsMissingFillOnce(@TempDir Path folder) throws Exception {
+        terminal.ok("admin contract DRY --opposite-on alder=WET");
+        Instant traded = Instant.now().minusSeconds(7_200);
+        Path record = Files.writeString(folder.resolve("alder.csv"), """
+    event,t,id,execId,symbol,side,price,size,fee
+    ,%d000000,LOST-1,e1,WET,buy,0.30,50,0.74
+    position,,,,WET,,,50,
+    """.formatted(traded.getEpochSecond()));
+        String command = "admin reconcile --json --partial alder=%s --from %s --to %s"
+                .formatted(record, traded.minusSeconds(60), traded.plusSeconds(60));
+
+        assertThat(terminal.run(command).out()).contains("\"contract\":\"DRY\",\"atDesk\":\"0\",\"atVenue\":\"-50\"");
+        terminal.run(command + " --book T0");
+        assertThat(terminal.run(command + " --book T0").out())
+                .contains("\"booked\":1")
+                .doesNotContain("DRY");
+
+        JsonNode booked = terminal.json("positions DRY").at("/positions/0");
+        assertThat(booked.path("size").asInt()).isEqualTo(-50);
+        assertThat(booked.path("cash").asText()).isEqualTo("34.26");
     }
 
     private static BigDecimal money(JsonNode row, String name) {

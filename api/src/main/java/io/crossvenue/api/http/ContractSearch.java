@@ -4,9 +4,11 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,12 +28,18 @@ record ContractSearch(String text, @Nullable ContractState state, String event) 
     }
 
     /** In the order of their {@link #key keys}. */
-    List<Contract> in(Desk desk, long nowMicros) {
+    Collection<Contract> in(Desk desk, long nowMicros) {
+        if (text.isEmpty() && event.isEmpty() && state == null) {
+            return desk.contracts();
+        }
         List<String> words = List.of(text.split("\\s+", WORDS_MAX));
-        return desk.contracts().stream()
+        Stream<Contract> selected = desk.contracts().stream()
                 .filter(contract -> event.isEmpty() || event.equals(contract.event()))
-                .filter(contract -> state == null || state == ContractState.of(desk, contract, nowMicros))
-                .filter(contract -> words.stream().allMatch(searched(contract)::contains))
+                .filter(contract -> state == null || state == ContractState.of(desk, contract, nowMicros));
+        if (text.isEmpty()) {
+            return selected.toList(); // All have one rank, so the desk's own order will do.
+        }
+        return selected.filter(contract -> words.stream().allMatch(searched(contract)::contains))
                 .map(contract -> Map.entry(key(contract), contract))
                 .sorted(Map.Entry.comparingByKey())
                 .map(Map.Entry::getValue)
@@ -40,8 +48,9 @@ record ContractSearch(String text, @Nullable ContractState state, String event) 
 
     /** An exact name comes first, then those that start with the text, and then the rest. */
     String key(Contract contract) {
-        int rank =
-                contract.name().equalsIgnoreCase(text) ? 0 : searched(contract).startsWith(text) ? 1 : 2;
+        int rank = contract.name().equalsIgnoreCase(text)
+                ? 0
+                : text.isEmpty() || searched(contract).startsWith(text) ? 1 : 2;
         return rank + contract.name();
     }
 

@@ -6,6 +6,10 @@ import java.util.List;
 
 /** Chooses an export's rows from the orders that it meets. Calls may block, and come one at a time. */
 interface ExportRows {
+    default String header() {
+        return FillRows.HEADER;
+    }
+
     /** The rows that can be sent at once. An order may come again, in a later version. */
     String add(List<Order> orders) throws IOException;
 

@@ -46,6 +46,7 @@ final class FillExport {
     private final CompletableFuture<HttpAnswer> done = new CompletableFuture<>();
     private @Nullable Cursor nextAfter;
     private boolean readerGone;
+    private String header = "";
 
     private record Source(Cursor start, Function<Cursor, CompletableFuture<Front.Page>> page) {}
 
@@ -70,7 +71,25 @@ final class FillExport {
     }
 
     private CompletableFuture<HttpAnswer> export(String owner) {
-        return (query.has("after") ? afterCursor(owner) : ofSpan(owner)).thenCompose(rows -> {
+        return export(query.has("after") ? afterCursor(owner) : ofSpan(owner));
+    }
+
+    /** The same fills, added up into a statement. */
+    CompletableFuture<HttpAnswer> statement() {
+        call.query("from", "to", "heartbeat");
+        long fromMicros = query.time("from", Long.MAX_VALUE);
+        long toMicros = query.time("to", 0);
+        Refusal.require(fromMicros < toMicros, "give both from and to, with from before to");
+        StatementRows rows = new StatementRows(front, fromMicros, toMicros);
+        front.desk()
+                .traders()
+                .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name(), at, PAGE))));
+        return export(CompletableFuture.completedFuture(rows));
+    }
+
+    private CompletableFuture<HttpAnswer> export(CompletableFuture<ExportRows> chosen) {
+        return chosen.thenCompose(rows -> {
+            header = rows.header();
             fetch(rows, sources.getFirst().start, 1);
             return done.whenComplete((answer, failure) -> close(rows));
         });
@@ -212,7 +231,7 @@ final class FillExport {
         }
         HEAD.writeHead(
                 response.setChunked(true).putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
-        response.write(FillRows.HEADER);
+        response.write(header);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")

@@ -12,6 +12,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.router.front.Front;
+import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -66,7 +67,7 @@ final class MarketCalls {
         Desk desk = front.desk();
         long nowMicros = front.clockMicros();
         return call.offLoop(() -> {
-            List<Contract> found = search.in(desk, nowMicros);
+            Collection<Contract> found = search.in(desk, nowMicros);
             return HttpAnswer.ok(
                     NamedPage.of(found.stream(), search::key, query.text("cursor"), query.limit(MATCHES)),
                     (out, page) -> page.write(

@@ -140,6 +140,15 @@ final class Routes {
         trader(GET, "/v1/positions", "listPositions", positions::list);
         operator(GET, "/positions", "sumPositions", positions::sum);
         operator(POST, "/traders/:trader/orders", "closeForTrader", positions::closeFor);
+        add(
+                GET,
+                "/v1/admin/statement",
+                new Operation(
+                        "exportStatement",
+                        Access.OPERATOR,
+                        capacity.operatorExports(),
+                        0,
+                        call -> new FillExport(apiThread, call).statement()));
         operator(GET, "/balances", "listBalances", positions::balances);
         add(
                 GET,

@@ -624,6 +624,11 @@ final class LedgerFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
         throw new UnsupportedOperationException();
     }

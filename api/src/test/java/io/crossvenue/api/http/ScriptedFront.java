@@ -394,6 +394,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+        return refuse(Refusal.Kind.UNAVAILABLE);
+    }
+
+    @Override
     public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }

@@ -22,6 +22,7 @@ import picocli.CommandLine.Command;
             OversightCommands.Resume.class,
             DeskPositionsCommand.class,
             BalancesCommand.class,
+            StatementCommand.class,
             ExecutionCommand.class,
             ReconcileCommand.class,
             AdjustmentCommands.Book.class,

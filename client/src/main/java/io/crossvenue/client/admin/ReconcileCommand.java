@@ -38,11 +38,20 @@ final class ReconcileCommand extends OperatorCommand {
 
     @Parameters(
             paramLabel = "VENUE=FILE",
-            description = "A venue's record, as JSON Lines. Default: those in cluster.json.")
+            description =
+                    "A venue's record, as JSON Lines, or as CSV if its name ends with .csv. Default: those in cluster.json.")
     Map<String, Path> given = Map.of();
 
     @Option(names = "--partial", description = "Check only the venues given, though others have fills too.")
     boolean partial;
+
+    @Option(
+            names = "--book",
+            paramLabel = "TRADER",
+            description =
+                    "Book the listed fills that only a venue has to this trader, as adjustments. It needs a --from.")
+    @Nullable
+    String bookTo;
 
     @Mixin
     TimeRange range;
@@ -52,6 +61,9 @@ final class ReconcileCommand extends OperatorCommand {
         Map<String, Path> records = records(api);
         Instant to = Objects.requireNonNullElse(range.to, Instant.now().minus(IN_FLIGHT));
         Instant from = range.from;
+        if (bookTo != null) {
+            requireEveryFillKnown(api, from, to);
+        }
         Refusal.require(from == null || from.isBefore(to), "--from must be before --to");
 
         // The desk goes first: a venue records a fill before it reports it, so the records then have all that the desk
@@ -64,6 +76,7 @@ final class ReconcileCommand extends OperatorCommand {
         long toMicros = micros(to);
         LongPredicate inSpan = micros -> micros >= fromMicros && micros < toMicros;
         Set<String> unchecked = new TreeSet<>();
+        StatedPositions stated = new StatedPositions();
         try (Reconciliation both = new Reconciliation()) {
             DeskRecord.read(export, fill -> {
                 if (records.containsKey(fill.venue())) {
@@ -73,7 +86,7 @@ final class ReconcileCommand extends OperatorCommand {
                 }
             });
             for (Map.Entry<String, Path> record : records.entrySet()) {
-                VenueRecord.read(record.getKey(), record.getValue(), line -> {
+                VenueRecord.read(record.getKey(), record.getValue(), stated, line -> {
                     // An earlier correction of the same fill is not in the export, and would count as missing.
                     if (line.kind() == RecordedFill.Kind.FILL
                             || line.kind() == RecordedFill.Kind.ORDER
@@ -82,8 +95,24 @@ final class ReconcileCommand extends OperatorCommand {
                     }
                 });
             }
-            report(both.judge(inSpan), to, unchecked);
+            Reconciliation.Result result = both.judge(inSpan);
+            int booked = bookTo == null ? 0 : MissingFills.book(api, bookTo, both.missing());
+            report(result, to, unchecked, booked, stated.compare(api));
         }
+    }
+
+    /**
+     * A fill would look missing, and be booked twice, if its order has passed retention or its report is still to come. The routers
+     * refuse a statement in the first case, and an export in the second.
+     */
+    private static void requireEveryFillKnown(ApiClient api, @Nullable Instant from, Instant to)
+            throws IOException, InterruptedException {
+        if (from == null) {
+            throw new Refusal(Refusal.Kind.INVALID, "--book needs a --from that is within retentionDays");
+        }
+        FillDownload.ofSpan(api, admin("statement"), from, from.plusMillis(1));
+        Refusal.require(to.isBefore(api.now()), "--book needs a --to that has passed");
+        FillDownload.ofSpan(api, admin("fills"), to.minusMillis(1), to);
     }
 
     private Map<String, Path> records(ApiClient api) throws IOException, InterruptedException {
@@ -105,8 +134,14 @@ final class ReconcileCommand extends OperatorCommand {
         return records;
     }
 
-    private void report(Reconciliation.Result result, Instant to, Set<String> unchecked) {
+    private void report(
+            Reconciliation.Result result,
+            Instant to,
+            Set<String> unchecked,
+            int booked,
+            List<StatedPositions.Mismatch> positions) {
         ObjectNode report = ApiClient.JSON.valueToTree(result);
+        report.put("booked", booked).set("positions", ApiClient.JSON.valueToTree(positions));
         unchecked.forEach(report.put("to", to.toString()).putArray("uncheckedVenues")::add);
         show(report, (out, found) -> {
             out.line(found, "Fills until {to}: {agreed} agree, {differing} differ.");
@@ -122,8 +157,14 @@ final class ReconcileCommand extends OperatorCommand {
                                 + (partial ? "" : " Give those too, or add --partial."));
             }
             out.section("Differences", found.path("differences"), "venue child=childId execId atDesk atVenue");
+            out.section("Positions that differ", found.path("positions"), "venue contract atDesk atVenue");
+            if (bookTo != null) {
+                out.line(
+                        found,
+                        "{booked} of the fills are booked as adjustments. They are in no order, so they will be listed again.");
+            }
         });
-        if (result.differing() > 0 || (!unchecked.isEmpty() && !partial)) {
+        if (result.differing() > 0 || !positions.isEmpty() || (!unchecked.isEmpty() && !partial)) {
             failAfterwards();
         }
     }

@@ -11,7 +11,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
 
 /**
  * Pairs the desk's fills with the venues'. A day has tens of millions, so both sides are dealt into files by child,
@@ -23,6 +25,8 @@ final class Reconciliation implements AutoCloseable {
 
     private final List<Path> files = new ArrayList<>();
     private final List<SequenceWriter> piles = new ArrayList<>();
+
+    private final List<FillPair> missing = new ArrayList<>();
 
     /** A fill or correction that the two sides do not agree on. A side that lacks it has no terms. */
     record Difference(String venue, String childId, String execId, String atDesk, String atVenue) {}
@@ -62,10 +66,22 @@ final class Reconciliation implements AutoCloseable {
         long differing = 0;
         List<Difference> listed = new ArrayList<>();
         for (int pile = 0; pile < PILES; pile++) {
-            for (FillPair pair : FillPair.all(read(pile))) {
+            List<RecordedFill> lines = read(pile);
+            Set<List<String>> amended = lines.stream()
+                    .filter(line -> line.byHand()
+                            || line.kind() == RecordedFill.Kind.BUST
+                            || line.kind() == RecordedFill.Kind.PRICE)
+                    .map(RecordedFill::child)
+                    .collect(Collectors.toSet());
+            for (FillPair pair : FillPair.all(lines)) {
                 if (!pair.agrees()) {
                     if (pair.timesMicros().anyMatch(inSpan) && ++differing <= LISTED_MAX) {
                         listed.add(pair.difference());
+                        if (pair.atDesk().isEmpty()
+                                && pair.atVenue().size() == 1
+                                && !amended.contains(pair.atVenue().get(0).child())) {
+                            missing.add(pair);
+                        }
                     }
                 } else if (inSpan.test(pair.atDesk().get(0).atMicros())) {
                     agreed++;
@@ -77,6 +93,11 @@ final class Reconciliation implements AutoCloseable {
                 .thenComparing(Difference::childId)
                 .thenComparing(Difference::execId));
         return new Result(agreed, withoutSide, differing, listed);
+    }
+
+    /** Of the differences that were listed, the fills that only a venue has, unless their child was corrected or settled by hand. */
+    List<FillPair> missing() {
+        return missing;
     }
 
     private List<RecordedFill> read(int pile) throws IOException {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.admin.RecordedFill.Figures;
 import io.crossvenue.client.admin.RecordedFill.Kind;
@@ -14,16 +15,21 @@ import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.apache.commons.csv.CSVFormat;
+import org.apache.commons.csv.CSVParser;
+import org.apache.commons.csv.CSVRecord;
 
-/** Reads a venue's JSON Lines. A line that could hide a fill is refused, since a check that skipped it would pass. */
+/** Reads a venue's record, as JSON Lines or as CSV with the same fields. A line that could hide a fill is refused, since a check that skipped it would pass. */
 final class VenueRecord {
     private static final ObjectReader JSON = ApiClient.JSON
             .reader(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -41,7 +47,51 @@ final class VenueRecord {
 
     private VenueRecord() {}
 
-    static void read(String venue, Path record, Consumer<RecordedFill> each) throws IOException, InterruptedException {
+    static void read(String venue, Path record, StatedPositions positions, Consumer<RecordedFill> fills)
+            throws IOException, InterruptedException {
+        Consumer<JsonNode> each = line -> {
+            if (text(line, "event").strip().equalsIgnoreCase("position")) {
+                positions.add(
+                        venue,
+                        text(line, line.has("symbol") ? "symbol" : "contract"),
+                        Sizes.parse("size", number(line, "size"), -SIZE_MAX, SIZE_MAX));
+            } else {
+                event(venue, line, fills);
+            }
+        };
+        if (record.toString().toLowerCase(Locale.ROOT).endsWith(".csv")) {
+            readCsv(record, each);
+        } else {
+            readLines(venue, record, each);
+        }
+    }
+
+    /** An empty cell is a field that is left out, and a row with no event is a fill. */
+    private static void readCsv(Path record, Consumer<JsonNode> each) throws IOException {
+        long number = 1;
+        try (CSVParser rows = CSVParser.parse(
+                record,
+                StandardCharsets.UTF_8,
+                CSVFormat.DEFAULT.builder().setHeader().get())) {
+            Refusal.require(!rows.getHeaderNames().isEmpty(), "the file is empty, and so proves nothing");
+            for (CSVRecord row : rows) {
+                number++;
+                Refusal.require(row.isConsistent(), "it must have a cell for each column");
+                ObjectNode line = ApiClient.JSON.createObjectNode().put("event", "fill");
+                row.toMap().forEach((name, cell) -> {
+                    if (!cell.isBlank()) {
+                        line.put(name.replace("\uFEFF", "").strip(), cell.strip());
+                    }
+                });
+                each.accept(line);
+            }
+        } catch (Refusal | UncheckedIOException e) {
+            throw new IllegalArgumentException(record + " row " + number + ": " + e.getMessage(), e);
+        }
+    }
+
+    private static void readLines(String venue, Path record, Consumer<JsonNode> each)
+            throws IOException, InterruptedException {
         long number = 1;
         boolean empty = true;
         try (BufferedReader lines = Files.newBufferedReader(record)) {
@@ -52,7 +102,7 @@ final class VenueRecord {
                         .strip();
                 if (!text.isEmpty()) {
                     empty = false;
-                    event(venue, JSON.readTree(text), each);
+                    each.accept(JSON.readTree(text));
                 }
             }
         } catch (JsonProcessingException e) {

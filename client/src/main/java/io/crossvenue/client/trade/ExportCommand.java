@@ -11,7 +11,6 @@ import io.crossvenue.client.FillDownload;
 import io.crossvenue.client.TimeRange;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
-import java.io.Reader;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -89,12 +88,7 @@ public final class ExportCommand extends ApiCommand {
     /** The rows must be safe before the cursor moves past them. */
     private void save(Path fetched) throws IOException {
         if (file == null) {
-            try (Reader rows = Files.newBufferedReader(fetched)) {
-                rows.transferTo(out());
-            }
-            if (out().checkError()) {
-                throw new IOException("the export could not be written to standard output");
-            }
+            printFile(fetched);
         } else {
             try (FileChannel whole = FileChannel.open(file, WRITE, CREATE, TRUNCATE_EXISTING)) {
                 Files.copy(fetched, Channels.newOutputStream(whole));

@@ -35,6 +35,10 @@ public final class Adjustments {
         return byPosition.startingWith(position(contract, "")).stream().flatMap(List::stream);
     }
 
+    public List<Adjustment> of(String trader, String contract) {
+        return at(position(contract, trader));
+    }
+
     /** What they add to the trader's position. */
     public long netYes(String trader, String contract) {
         return byId.size() == 0

@@ -92,6 +92,7 @@ public final class Audit {
 
         Promises promises = new Promises(run, options, violations);
         ExpiryCheck expiry = new ExpiryCheck(run, options, violations);
+        ClosingCheck closes = new ClosingCheck(run, violations);
         EndCheck ends = new EndCheck(run, options, violations);
         byOrder.drain(lines -> {
             Parent parent = new Parent(lines, violations);
@@ -101,6 +102,7 @@ public final class Audit {
             ends.add(parent);
             prices.add(parent);
             positions.add(parent);
+            closes.add(parent);
             Crossings.file(parent, run, options.clockSlackMicros(), byContract);
             figures.add(parent, ends.isHeld(parent));
             if (parent.submit == null && !(parent.children.isEmpty() && parent.reports.isEmpty())) {
@@ -111,6 +113,7 @@ public final class Audit {
         ends.check();
         prices.check();
         positions.check();
+        closes.check();
         byContract.drain(steps -> Crossings.check(steps, violations));
         return figures.report(violations.list());
     }

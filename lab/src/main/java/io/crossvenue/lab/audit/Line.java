@@ -42,6 +42,7 @@ final class Line {
     boolean ioc;
     boolean timed;
     boolean burst;
+    boolean reduceOnly;
     boolean lostToFill;
     /** For a report: an operator has settled one of the order's children. */
     boolean byHand;
@@ -133,7 +134,7 @@ final class Line {
         for (String text : new String[] {venue, key, id, contract, status, reason, shard, via, venues}) {
             out.writeUTF(text);
         }
-        for (boolean flag : new boolean[] {buy, ioc, timed, burst, lostToFill, byHand}) {
+        for (boolean flag : new boolean[] {buy, ioc, timed, burst, reduceOnly, lostToFill, byHand}) {
             out.writeBoolean(flag);
         }
         for (long number : new long[] {
@@ -174,6 +175,7 @@ final class Line {
         line.ioc = in.readBoolean();
         line.timed = in.readBoolean();
         line.burst = in.readBoolean();
+        line.reduceOnly = in.readBoolean();
         line.lostToFill = in.readBoolean();
         line.byHand = in.readBoolean();
         line.t = in.readLong();

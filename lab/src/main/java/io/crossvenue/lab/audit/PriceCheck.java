@@ -56,7 +56,11 @@ final class PriceCheck {
         Line submit = parent.submit;
         excuses.add(parent);
         Line ending = parent.ending();
-        if (submit == null || ending == null || !submit.ioc || !couldChoose(parent, submit, ending.t)) {
+        if (submit == null
+                || ending == null
+                || !submit.ioc
+                || submit.reduceOnly
+                || !couldChoose(parent, submit, ending.t)) {
             return;
         }
         for (String venue : run.venueNames()) {
@@ -66,6 +70,7 @@ final class PriceCheck {
             Standing best = prices.standing(side, from, ending.t);
             if (best != null
                     && submit.mayUse(venue)
+                    && ending.t < facts.fundedSince
                     && !parent.venues().contains(venue)
                     && !facts.unsteady.meets(from, ending.t)
                     && best.withinLimit(submit) >= best.worstFee()) {

@@ -94,6 +94,7 @@ final class Records {
                 case "start" -> facts.started(t);
                 case "state" -> facts.state(fields);
                 case "close" -> facts.upset(t);
+                case "cash" -> facts.fundedSince = Math.min(facts.fundedSince, t);
                 case "resolve" -> positions.resolved(venue, fields);
                 case "best" -> prices.read(venue, fields);
                 case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));
@@ -169,6 +170,7 @@ final class Records {
         submit.ioc = fields.oneOf("timeInForce", TIMES_IN_FORCE).equals("ioc");
         submit.timed = fields.flag("timed", true);
         submit.burst = fields.flag("burst", false);
+        submit.reduceOnly = fields.flag("reduceOnly", false);
         submit.shard = fields.textOrEmpty("shard");
         submit.via = fields.textOrEmpty("via");
         submit.began = fields.wholeOr("sent", Line.NEVER);

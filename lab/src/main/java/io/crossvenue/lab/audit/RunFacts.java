@@ -10,12 +10,13 @@ import java.util.TreeMap;
 
 /** What holds for the run as a whole, gathered in the first pass over its records. */
 final class RunFacts {
-    private static final long HEARD_WITHIN_MICROS = 10_000_000;
+    static final long HEARD_WITHIN_MICROS = 10_000_000;
     private static final Set<Kind> BESIDE_ORDERS =
             Set.of(Kind.ANSWERED, Kind.CANCEL_DUE, Kind.CANCEL_READ, Kind.WITHHELD);
 
     final Outages outages = new Outages();
     long retries;
+    boolean hasCloses;
     long readsFailed;
     final Samples toRefusal = new Samples();
 
@@ -77,6 +78,7 @@ final class RunFacts {
 
     void submitted(Line submit) {
         shards.add(submit.shard);
+        hasCloses |= submit.reduceOnly;
         if (submit.burst) {
             burstContracts.add(submit.contract);
         }

@@ -37,6 +37,9 @@ final class VenueFacts {
     /** It answers "not found" for an order that it has rejected, so nobody who missed the reject can tell that from a lost order. */
     boolean forgetsRejects;
 
+    /** From then on the desk had a balance there, which may have been too low for any order. */
+    long fundedSince = Spans.FOR_EVER;
+
     private String finality = "";
     private boolean exactExpiry;
     private boolean anyExpiry;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@code run}: {@code version} (1), {@code timedFrom}, {@code timedUntil}, {@code mayPause}, and
  *       {@code cancelAllMicros}: the time that standing orders add for ending.
  *   <li>{@code submit}: {@code key, side, contract, size, limit, timeInForce, timed, shard, via, sent}; perhaps
- *       {@code expireAt, workForMs, venues, burst}. Its {@code t} is when it was due.
+ *       {@code expireAt, workForMs, venues, reduceOnly, burst}. Its {@code t} is when it was due.
  *   <li>{@code ack}, {@code refused}, {@code retry}, {@code cancel}: {@code key}, with {@code orderId} or
  *       {@code reason}.
  *   <li>{@code report}: {@code orderId, status, filled}, and {@code asked} if it answers a request that began then.
@@ -86,6 +86,9 @@ public final class ClientRecord {
         }
         if (!options.venues().isEmpty()) {
             text("venues", String.join(",", options.venues()));
+        }
+        if (options.reduceOnly()) {
+            flag("reduceOnly", true);
         }
         if (order.burst()) {
             flag("burst", true);

@@ -17,6 +17,7 @@ import io.crossvenue.platform.Disk;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.venue.Venue;
 import io.crossvenue.venue.VenueStats;
+import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.kalshi.DeskKey;
@@ -27,6 +28,7 @@ import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -115,6 +117,11 @@ final class SimVenues {
         return venues.values().stream()
                 .flatMap(running -> running.venue.cancelledByHand(enteredByMicros).stream())
                 .toList();
+    }
+
+    void setCash(String name, BigDecimal dollars) {
+        Venue venue = Objects.requireNonNull(venues.get(name)).venue;
+        venue.loop().execute(() -> venue.setSettings(SettingsChange.ofCash(dollars)));
     }
 
     void play(String name, VenueEvent event) {

@@ -50,6 +50,7 @@ public final class Simulation {
     private final RareFaults rareFaults;
     private final Restore restore;
     private final Loop desk;
+    private final MoneyEvents money;
     private final FaultRecord faults;
 
     private Simulation(Setup setup) {
@@ -67,6 +68,7 @@ public final class Simulation {
                 story::add);
         rareFaults = new RareFaults(world, cluster, setup, story::add);
         restore = new Restore(world, desk, cluster, checker);
+        money = new MoneyEvents(world, desk, cluster, setup.scenario());
         faults = new FaultRecord(world, cluster, setup.conditions());
     }
 
@@ -107,6 +109,7 @@ public final class Simulation {
         boolean quiesced = quiesceAndInspect();
         if (quiesced) {
             try (PositionRecord positions = new PositionRecord(folder)) {
+                money.record(positions);
                 new SimPositions(desk, cluster, setup.scenario(), positions).record(world);
             }
         }
@@ -170,6 +173,7 @@ public final class Simulation {
             new Vouch(world, cluster, checker, market, scenario.seed(), story::add)
                     .perhapsVouch(scenario.endMicros() * 1_000);
             rareFaults.start();
+            money.start();
             restore.perhapsBackUp(scenario);
             cluster.growth.perhapsGrow(scenario.endMicros() * 1_000);
         }

@@ -42,6 +42,7 @@ final class TraderHabits implements FrontDialer.Habits {
         PAID_FOR_SPEED,
         CHOSE_VENUES,
         POST_ONLY,
+        REDUCE_ONLY,
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
@@ -65,6 +66,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private final RandomGenerator random;
     private final boolean mirrors;
     private final boolean choosy;
+    private final boolean closes;
     private final List<String> venues;
     private final double amendShare;
     private final double lateRepeatShare;
@@ -84,6 +86,7 @@ final class TraderHabits implements FrontDialer.Habits {
         readShare = drawShare(setup);
         operator = new HastyOperator(world, loop, cluster, setup);
         choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
+        closes = setup.scenario().seed() % 4 == 0;
         venues = setup.scenario().venueNames();
     }
 
@@ -171,6 +174,10 @@ final class TraderHabits implements FrontDialer.Habits {
         if (own.nextInt(4) == 0) {
             world.count(terms.immediate() ? Whim.WORKED_FOR_A_TIME : Whim.POST_ONLY);
             options = terms.immediate() ? options.withWorkForMillis(500 * own.nextInt(4)) : options.withPostOnly(true);
+        }
+        if (closes && own.nextInt(4) == 0) {
+            world.count(Whim.REDUCE_ONLY);
+            options = options.withReduceOnly(true);
         }
         if (own.nextInt(6) == 0) {
             world.count(Whim.PAID_FOR_SPEED);

@@ -142,6 +142,9 @@ public sealed interface Call {
     /** Answered with {@link Notice.QuoteIs}. */
     record ShowQuote(String trader, String contract, Terms terms) implements Call {}
 
+    /** For a {@link Read}. Answered with {@link Notice.StakesAre}, or refused if orders of that time need not be kept. */
+    record ShowStakes(String trader, long sinceMicros) implements Call {}
+
     /** Answered with {@link Notice.BalancesAre}. */
     record ShowBalances() implements Call {}
 

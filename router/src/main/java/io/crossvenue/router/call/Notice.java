@@ -13,6 +13,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.RetiredTotal;
 import io.crossvenue.core.position.Valuation;
+import io.crossvenue.core.position.VenueStake;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
@@ -101,6 +102,9 @@ public sealed interface Notice {
 
     /** By venue, for those that have reported one to the shard's leader. */
     record BalancesAre(long id, Map<String, VenueFunds.Balance> balances) implements Notice {}
+
+    /** A trader's stakes, which count the shard's trades through this version. */
+    record StakesAre(long id, List<VenueStake> stakes, long version) implements Notice {}
 
     /** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}

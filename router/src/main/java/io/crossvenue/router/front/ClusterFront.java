@@ -350,17 +350,29 @@ public final class ClusterFront implements Front {
         return readPositions(new Call.SumPositions(by, trader, contract));
     }
 
+    private <N extends Notice> CompletableFuture<List<N>> readEveryShard(Call query, Class<N> answer) {
+        return Futures.all(allShards().stream()
+                .map(shard -> read(shard, "", query, ShardReads.CONFIRMED, answer::cast))
+                .toList());
+    }
+
     private CompletableFuture<PositionPage> readPositions(Call query) {
-        List<CompletableFuture<Notice.PositionsAre>> parts = allShards().stream()
-                .map(shard -> read(shard, "", query, ShardReads.CONFIRMED, Notice.PositionsAre.class::cast))
-                .toList();
         return map(
-                Futures.all(parts),
+                readEveryShard(query, Notice.PositionsAre.class),
                 all -> new PositionPage(
                         all.stream().flatMap(part -> part.rows().stream()).toList(),
                         all.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
                         new Cursor(
                                 all.stream().map(Notice.PositionsAre::version).toList())));
+    }
+
+    @Override
+    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+        return map(
+                readEveryShard(new Call.ShowStakes(trader, sinceMicros), Notice.StakesAre.class),
+                all -> new Stakes(
+                        all.stream().flatMap(part -> part.stakes().stream()).toList(),
+                        new Cursor(all.stream().map(Notice.StakesAre::version).toList())));
     }
 
     @Override

@@ -36,6 +36,10 @@ public record SettingsChange(
         return new SettingsChange(null, null, null, null, null, millis, null, null);
     }
 
+    public static SettingsChange ofCash(BigDecimal dollars) {
+        return new SettingsChange(null, null, null, null, null, null, dollars, null);
+    }
+
     public static SettingsChange ofPassword(String password) {
         return new SettingsChange(null, null, null, null, null, null, null, password);
     }

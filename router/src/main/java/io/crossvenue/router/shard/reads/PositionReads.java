@@ -6,6 +6,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.position.TraderPosition;
 import io.crossvenue.core.position.Valuation;
+import io.crossvenue.core.position.VenueStake;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -29,9 +30,12 @@ public final class PositionReads {
     private final Executor worker;
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
+    private final long retentionMillis;
     private int sums;
 
-    public PositionReads(Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks) {
+    public PositionReads(
+            Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks, long retentionMillis) {
+        this.retentionMillis = retentionMillis;
         this.loop = loop;
         this.worker = worker;
         this.committed = committed;
@@ -41,6 +45,7 @@ public final class PositionReads {
     public void addTo(ReplicaReads reads) {
         reads.on(Call.ShowPositions.class, this::show);
         reads.on(Call.SumPositions.class, this::sum);
+        reads.on(Call.ShowStakes.class, this::stakes);
     }
 
     private void show(Caller caller, Call.ShowPositions call) {
@@ -62,6 +67,29 @@ public final class PositionReads {
                         }
                     });
                     return new Notice.PositionsAre(caller.id(), rows, view.retired(), version);
+                }));
+    }
+
+    private void stakes(Caller caller, Call.ShowStakes call) {
+        Refusal.require(
+                call.sinceMicros() >= loop.wallMicros() - retentionMillis * 1_000,
+                "a statement can begin at most retentionDays ago, since older orders are not kept");
+        PositionView view = committed.positions(call.trader());
+        Desk desk = committed.desk();
+        long version = committed.version();
+        withMarks(
+                view.contractsOf(call.trader(), "", Integer.MAX_VALUE),
+                found -> caller.tellLazily(() -> {
+                    List<VenueStake> stakes = new ArrayList<>();
+                    view.forEach(
+                            contract -> true,
+                            (trader, contract, position) -> stakes.addAll(VenueStake.of(
+                                    trader,
+                                    contract,
+                                    position,
+                                    desk,
+                                    found.getOrDefault(contract, Valuation.NO_MARK))));
+                    return new Notice.StakesAre(caller.id(), stakes, version);
                 }));
     }
 

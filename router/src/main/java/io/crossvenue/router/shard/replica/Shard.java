@@ -130,7 +130,8 @@ public final class Shard implements StateMachine {
                         loop,
                         context.host().newWorker("positions-" + ids.shard()),
                         new CommittedLedger(() -> ledger),
-                        this::markMicros)
+                        this::markMicros,
+                        context.settings().archive().retentionMillis())
                 .addTo(reads);
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);

@@ -1,0 +1,41 @@
+import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
+import { routers } from "../net/routers.js";
+import { ask, field } from "../ui/dialog.js";
+import { tag } from "../ui/dom.js";
+import { count, price } from "../ui/format.js";
+import { venueParts } from "./columns.js";
+
+/**
+ * Sends an immediate reduce-only order for each side that is held on some venue. Confirming twice is safe, since the
+ * second order can only close what the first has left.
+ * @param {import("./columns.js").Position} position
+ * @param {() => void} onSent
+ */
+export function askToClose(position, onSent) {
+  const { contract, byVenue, mark } = position;
+  const held = (/** @type {number} */ sign) => Object.values(byVenue).reduce((sum, size) => sum + Math.max(0, sign * size), 0);
+  const legs = [
+    { side: "sell", size: Math.ceil(held(1)), worst: "Lowest" },
+    { side: "buy", size: Math.ceil(held(-1)), worst: "Highest" },
+  ].filter(({ size }) => size > 0);
+  ask({
+    title: `Close your position in ${contract}?`,
+    content: [
+      tag("p", venueParts(position)),
+      ...legs.map(({ side, size, worst }) =>
+        field(`${worst} price to ${side} ${count(size)} YES, net of fees`, { name: side, inputmode: "decimal", required: true }),
+      ),
+      tag("p.faint", `${mark ? `The mark is ${price(mark)}. ` : ""}What cannot trade at once stays in your position.`),
+    ],
+    verb: "Close position",
+    action: async (fields, onRepeat) => {
+      for (const { side, size } of legs) {
+        const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
+        const limit = String(fields.get(side)).trim();
+        const order = { clientOrderId: newId(), contract, side, size, limit, timeInForce: "ioc", reduceOnly: true, enterBy };
+        await deliver("POST", "/v1/orders", order, { onRepeat });
+      }
+      onSent();
+    },
+  });
+}

@@ -1,0 +1,46 @@
+import { get } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { byId, inputById } from "../ui/dom.js";
+import { capitalised, count, money, NONE, time } from "../ui/format.js";
+import { redraw } from "../ui/redraw.js";
+import { table } from "../ui/table.js";
+import { venueLabel } from "../ui/venues.js";
+import { moneyOrNone, PROFIT, signed } from "./columns.js";
+
+/** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null}>[]} */
+const BALANCES = [
+  { title: "Venue", cell: (row) => venueLabel(row.venue) },
+  { title: "Cash", style: "number", cell: (row) => moneyOrNone(row.cash) },
+  { title: "Free", style: "number", cell: (row) => moneyOrNone(row.free) },
+  { title: "Reported", cell: (row) => (row.asOf ? time(row.asOf) : "Reports none") },
+];
+
+/** Shows the desk's largest exposures and each venue's cash. They ask for nothing while they are hidden. */
+export function startDeskPositions() {
+  const by = () => /** @type {"contract" | "trader" | "event" | "venue"} */ (inputById("exposure-by").value);
+  const exposure = new Poll({
+    panels: [byId("exposure")],
+    everyMs: 3000,
+    load: () => get("/v1/admin/positions", { by: by(), limit: "100" }),
+    show: ({ positions }) => {
+      /** @type {import("../ui/table.js").Column<import("./columns.js").Position>[]} */
+      const columns = [
+        { title: capitalised(by()), cell: (row) => row[by()] ?? NONE },
+        { title: "Exposure", style: "number", cell: (row) => money(row.exposure) },
+        { title: "YES held", style: "number", cell: (row) => signed(row.size) },
+        ...PROFIT,
+        { title: "No mark", style: "number", cell: (row) => (row.unmarked ? count(row.unmarked) : "") },
+        { title: "No cost", style: "number", cell: (row) => (row.uncosted ? count(row.uncosted) : "") },
+      ];
+      redraw(byId("exposure-body"), table(columns, positions, "The desk has no positions."));
+    },
+  });
+  byId("exposure-by").addEventListener("change", () => exposure.restart());
+  exposure.restart();
+  new Poll({
+    panels: [byId("balances")],
+    everyMs: 1000,
+    load: () => get("/v1/admin/balances"),
+    show: ({ balances }) => redraw(byId("balances-body"), table(BALANCES, balances)),
+  }).restart();
+}

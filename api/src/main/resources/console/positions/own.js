@@ -1,0 +1,55 @@
+import { get } from "../net/api.js";
+import { Poll } from "../net/poll.js";
+import { button, byId, say } from "../ui/dom.js";
+import { money, price } from "../ui/format.js";
+import { redraw } from "../ui/redraw.js";
+import { table } from "../ui/table.js";
+import { askToClose } from "./close.js";
+import { PROFIT, signed, venueParts } from "./columns.js";
+
+/** @typedef {import("./columns.js").Position} Position */
+
+/** Shows the trader's own positions, a page at a time. */
+export function startOwnPositions() {
+  let cursor = "";
+  let nextCursor = "";
+
+  /** @param {string} contract */
+  const close = (contract) => askToClose(/** @type {Position} */ (shown.get(contract)), () => poll.refresh());
+
+  /** A row's button outlives a redraw, so it looks its position up here. @type {Map<string, Position>} */
+  let shown = new Map();
+
+  /** @type {import("../ui/table.js").Column<Position>[]} */
+  const columns = [
+    { title: "Contract", cell: (row) => row.contract },
+    { title: "YES held", style: "number", cell: (row) => signed(row.size) },
+    { title: "Average cost", style: "number", cell: (row) => price(row.averageCost) },
+    { title: "Mark", style: "number", cell: (row) => price(row.mark) },
+    ...PROFIT,
+    { title: "Venues", cell: venueParts },
+    {
+      title: "Action",
+      cell: ({ contract, byVenue }) => (Object.values(byVenue).some(Boolean) ? button("Close", () => close(contract), `Close ${contract}`) : ""),
+    },
+  ];
+
+  const poll = new Poll({
+    panels: [byId("own-positions")],
+    everyMs: 1000,
+    load: () => get("/v1/positions", { cursor }),
+    show: (/** @type {{positions: Position[], nextCursor: string | null, retired: {realized: string}}} */ page) => {
+      shown = new Map(page.positions.map((row) => [row.contract, row]));
+      nextCursor = page.nextCursor ?? "";
+      byId("more-positions").hidden = !cursor && !nextCursor;
+      say(byId("more-positions"), nextCursor ? "Next page" : "First page");
+      say(byId("retired-total"), `Realized in retired contracts: ${money(page.retired.realized)}`);
+      redraw(byId("own-positions-body"), table(columns, page.positions, "You have no positions.", (row) => row.contract));
+    },
+  });
+  byId("more-positions").addEventListener("click", () => {
+    cursor = nextCursor;
+    poll.restart();
+  });
+  poll.restart();
+}
