@@ -74,6 +74,10 @@ public enum Promise {
     STREAM_GOES_FORWARD,
     /** A stream delivers every order's last state, corrections included. */
     STREAM_COMPLETE,
+    /** The drop copy never goes back, and delivers the last state of every trader's order, with the venues' fills and busts. */
+    DROP_COPY,
+    /** A search gives each earlier order that matches once, and no other, whichever routers serve its pages. */
+    SEARCH_EXACT,
     /** Small updates add up to the whole order, with each trade once on a connection, until a correction follows the order's end. */
     SMALL_UPDATES,
     /** A level's {@code own} is no more than the desk had there, and not 0 where it has long rested. Books near an outage are not judged. */
@@ -144,7 +148,9 @@ public enum Promise {
             case LISTS_COMPLETE -> ReadChecks::listsComplete;
             case STREAM_GOES_FORWARD -> ReadChecks::streamGoesForward;
             case STREAM_COMPLETE -> ReadChecks::streamComplete;
-            case SMALL_UPDATES -> SmallUpdateChecks::addUp;
+            case DROP_COPY -> AuditorChecks::dropCopy;
+ case SEARCH_EXACT -> AuditorChecks::searchExact;
+ case SMALL_UPDATES -> SmallUpdateChecks::addUp;
             case OWN_SIZE -> BookChecks::ownSize;
             case OWN_ORDERS_ONLY -> ControlChecks::ownOrdersOnly;
             case FIX_ANSWERS -> FixChecks::answers;

@@ -1,5 +1,6 @@
 package io.crossvenue.outside.client;
 
+import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Action;
 import io.crossvenue.outside.record.Event.Export;
 import io.crossvenue.outside.record.Event.Listing;
@@ -23,15 +24,27 @@ record Blotter(Caller caller) {
     /** Each page comes from a random router. */
     List<OrderView> list(boolean closing) throws InterruptedException {
         long sent = Micros.now();
+        List<OrderView> orders = pages("/v1/orders?limit=100");
+        caller.record(new Listing(Micros.now(), sent, caller.trader(), closing, orders));
+        return orders;
+    }
+
+    /** It needs an auditor. */
+    void search(long from, String trader, String contract, String status) throws InterruptedException {
+        long sent = Micros.now();
+        List<OrderView> orders = pages("/v1/admin/orders?limit=40&from=%s&trader=%s&contract=%s&status=%s".formatted(Micros.format(from), trader, Request.encode(contract), status));
+        caller.record(new Event.Search(Micros.now(), sent, from, trader, contract, status, orders));
+    }
+
+    private List<OrderView> pages(String first) throws InterruptedException {
         List<OrderView> orders = new ArrayList<>();
         String cursor = null;
         do {
-            String path = "/v1/orders?limit=100" + (cursor == null ? "" : "&cursor=" + Request.encode(cursor));
+            String path = first + (cursor == null ? "" : "&cursor=" + Request.encode(cursor));
             Page page = Json.read(caller.require(Request.browse(path)).body(), Page.class);
             orders.addAll(page.orders());
             cursor = page.nextCursor();
         } while (cursor != null);
-        caller.record(new Listing(Micros.now(), sent, caller.trader(), closing, orders));
         return orders;
     }
 

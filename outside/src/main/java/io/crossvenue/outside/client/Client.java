@@ -26,6 +26,7 @@ public final class Client {
     private final List<Caller> everyone = new CopyOnWriteArrayList<>();
     private final AtomicInteger traderCount = new AtomicInteger();
     private final Tasks streams = new Tasks();
+ private Runnable stopDropCopy = () -> {};
 
     private Client(ClientOptions options, Operator operator) {
         this.options = options;
@@ -53,9 +54,9 @@ public final class Client {
     private void connect(@Nullable Trust trust) throws InterruptedException, ConfigError {
         for (int i = 0; i < options.traders; i++) {
             Caller caller = addTrader();
-            List<OrderStream> own = new ArrayList<>(List.of(new OrderStream(caller, false)));
+            List<OrderStream> own = new ArrayList<>(List.of(new OrderStream(caller, OrderStream.Kind.WHOLE)));
             if (!options.basicTerms) {
-                own.add(new OrderStream(caller, true));
+                own.add(new OrderStream(caller, OrderStream.Kind.SMALL));
             }
             own.forEach(stream -> streams.start(stream::run));
             boolean fix = i % 2 == 0 && !options.fixAddresses.isEmpty();
@@ -70,6 +71,7 @@ public final class Client {
         OrderDraw draw = new OrderDraw(options, traders.get(0).caller());
         long end = Micros.now() + options.seconds * Micros.SECOND;
         Tasks tasks = new Tasks();
+ if (!options.basicTerms) { audit(draw, end, tasks); }
         tasks.start(() ->
                 repeat(end, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
         tasks.start(() -> repeat(end, 300, () -> Chance.oneOf(traders).dropAConnection()));
@@ -90,6 +92,20 @@ public final class Client {
         tasks.finish(DRAINING_MAX);
     }
 
+    private void audit(OrderDraw draw, long end, Tasks tasks) throws InterruptedException {
+        Caller auditor = operator.add(prefix + "-auditor", "auditor");
+        OrderStream dropCopy = new OrderStream(auditor, OrderStream.Kind.DROP_COPY);
+        stopDropCopy = dropCopy::stop;
+        streams.start(dropCopy::run);
+        dropCopy.awaitLive();
+        tasks.start(() -> repeat(end, 3000, dropCopy::drop));
+        tasks.start(() -> repeat(end, 500, () -> {
+            String trader = Chance.oneOf(traders).caller().trader();
+            new Blotter(auditor).search(Micros.now() - Chance.between(1, 15) * Micros.SECOND, Chance.oneOf(List.of("", trader)),
+                    Chance.oneOf(List.of("", draw.next(trader).contract())), Chance.oneOf(List.of("", "", "filled", "cancelled", "expired")));
+        }));
+    }
+
     private void drain() throws InterruptedException, IOException {
         for (Trader trader : traders) {
             trader.awaitAnswers();
@@ -108,11 +124,12 @@ public final class Client {
             new Blotter(trader.caller()).export();
         }
         traders.forEach(Trader::disconnect);
+ stopDropCopy.run();
         streams.finish(Routers.TIMEOUT);
     }
 
     private Caller addTrader() throws InterruptedException {
-        Caller caller = operator.addTrader(prefix + "-" + traderCount.getAndIncrement());
+        Caller caller = operator.add(prefix + "-" + traderCount.getAndIncrement(), "trader");
         everyone.add(caller);
         return caller;
     }

@@ -36,7 +36,7 @@ record ControlsDrill(Operator operator, OrderDraw draw, Caller trader) {
     private void revokedKey() throws InterruptedException {
         Operator.IssuedKey key = operator.issueKey(trader.trader());
         Caller revoked = new Caller(trader.routers(), trader.trader(), key.key());
-        OrderStream stream = new OrderStream(revoked, false);
+        OrderStream stream = new OrderStream(revoked, OrderStream.Kind.WHOLE);
         Tasks reader = new Tasks();
         reader.start(stream::run);
         stream.awaitLive();

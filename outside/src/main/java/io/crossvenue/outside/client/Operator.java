@@ -8,8 +8,8 @@ import java.util.Map;
 record Operator(Caller caller) {
     record IssuedKey(String keyId, String key) {}
 
-    Caller addTrader(String name) throws InterruptedException {
-        change(Action.SET_UP, name, "PUT", "/traders/" + name, Map.of("role", "trader"));
+    Caller add(String name, String role) throws InterruptedException {
+        change(Action.SET_UP, name, "PUT", "/traders/" + name, Map.of("role", role));
         return new Caller(caller.routers(), name, issueKey(name).key());
     }
 

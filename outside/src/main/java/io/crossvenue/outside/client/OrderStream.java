@@ -1,5 +1,6 @@
 package io.crossvenue.outside.client;
 
+import io.crossvenue.outside.record.Event;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.outside.record.Event.Push;
 import io.crossvenue.outside.record.Event.SmallPush;
@@ -19,15 +20,16 @@ final class OrderStream {
     private static final long SILENCE_MAX = 3 * Micros.SECOND;
 
     private final Caller caller;
-    private final boolean small;
+    private final Kind kind;
     private final CountDownLatch live = new CountDownLatch(1);
     private String cursor = "";
     private int connections;
     private @Nullable Connection current;
     private volatile boolean stopped;
 
-    OrderStream(Caller caller, boolean small) {
-        this.small = small;
+    enum Kind { WHOLE, SMALL, DROP_COPY }
+
+ OrderStream(Caller caller, Kind kind) { this.kind = kind;
         this.caller = caller;
     }
 
@@ -73,7 +75,7 @@ final class OrderStream {
         connections++;
         String router = Chance.oneOf(caller.routers().urls()).toString().replaceFirst("^http", "ws");
         return URI.create(router)
-                .resolve("/v1/stream?live=true&heartbeat=true" + (small ? "&small=true" : "")
+                .resolve((kind == Kind.DROP_COPY ? "/v1/admin/stream" : "/v1/stream") + "?live=true&heartbeat=true" + (kind == Kind.SMALL ? "&small=true" : "")
                         + (cursor.isEmpty() ? "" : "&cursor=" + Request.encode(cursor)));
     }
 
@@ -92,9 +94,11 @@ final class OrderStream {
         if (message.has("orderId")) {
             OrderView order = Json.read(text, OrderView.class);
             caller.record(
-                    small
-                            ? new SmallPush(Micros.now(), caller.trader(), connections, order)
-                            : new Push(Micros.now(), caller.trader(), order));
+                    switch (kind) {
+ case WHOLE -> new Push(Micros.now(), caller.trader(), order);
+ case SMALL -> new SmallPush(Micros.now(), caller.trader(), connections, order);
+ case DROP_COPY -> new Event.Copy(Micros.now(), order);
+ });
         }
         cursor = message.path("cursor").asText(cursor);
         if (message.has("live")) {
