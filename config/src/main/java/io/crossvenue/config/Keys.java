@@ -11,7 +11,7 @@ import java.util.Locale;
 /** Traders' and operators' keys. Only their hashes are stored. */
 public final class Keys {
     private static final int RANDOM_BYTES = 24;
-    static final int LENGTH_MIN = 16;
+    public static final int LENGTH_MIN = 16;
     private static final int LENGTH_MAX = 128;
 
     private Keys() {}

@@ -4,6 +4,11 @@ import java.nio.ByteBuffer;
 
 /** One open byte stream, used only on its loop. */
 public interface Connection {
+    /** The host and port of the other end, or nothing if they are not known. */
+    default String remoteAddress() {
+        return "";
+    }
+
     /** Takes a copy of the remaining bytes and never blocks. They leave by the end of this turn of the loop. */
     void send(ByteBuffer bytes);
 

@@ -32,6 +32,7 @@ final class ClientConnection implements SessionApplication {
     private final ConnectionCounts counts;
     private final FixConnections connections;
     private final long id;
+    private final String address;
     private final Consumer<ClientConnection> left;
     private final AcceptorSession session;
     private final SessionTasks tasks;
@@ -45,9 +46,16 @@ final class ClientConnection implements SessionApplication {
     private @Nullable Checkpoints checkpoints;
     private @Nullable TradingSession trading;
     private @Nullable SessionLease lease;
+    private @Nullable SessionAudit audit;
 
     ClientConnection(
-            Host host, FixConnections connections, ConnectionCounts counts, long id, Consumer<ClientConnection> left) {
+            Host host,
+            FixConnections connections,
+            ConnectionCounts counts,
+            long id,
+            String address,
+            Consumer<ClientConnection> left) {
+        this.address = address;
         ApiThread apiThread = connections.apiThread;
         this.connections = connections;
         this.host = host;
@@ -89,13 +97,14 @@ final class ClientConnection implements SessionApplication {
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
+        audit = new SessionAudit(connections.apiThread, address, hash);
         auditor = known.role() == Role.AUDITOR;
         Lease asked = logon.lease();
         lease = asked == null
                 ? null
                 : new SessionLease(
                         tasks, front, connections.apiThread.readClock().line(), asked, this::leaveCutOffRouter);
-        heard(); // An engine that cannot log on yet is alive all the same.
+        renewLease(); // An engine that cannot log on yet is alive all the same.
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {
                     if (failure == null) {
@@ -130,7 +139,8 @@ final class ClientConnection implements SessionApplication {
     }
 
     @Override
-    public void reported() {
+    public void reported(String type, byte[] fields) {
+        Objects.requireNonNull(audit).sent(type, fields);
         Objects.requireNonNull(checkpoints).changed();
     }
 
@@ -160,7 +170,14 @@ final class ClientConnection implements SessionApplication {
     }
 
     @Override
-    public void heard() {
+    public void heard(Inbound message) {
+        if (audit != null) {
+            audit.received(message.fields());
+        }
+        renewLease();
+    }
+
+    private void renewLease() {
         if (lease != null) {
             lease.heard();
         }

@@ -78,10 +78,11 @@ public final class FixAcceptor implements AutoCloseable {
         @Override
         public void opened(Connection connection) {
             FixConnections connections = nextThread();
-            ClientConnection client = new ClientConnection(host, connections, counts, newConnectionId(), left -> {
-                connections.clients.remove(left);
-                counts.removeConnection(left.evict());
-            });
+            ClientConnection client = new ClientConnection(
+                    host, connections, counts, newConnectionId(), connection.remoteAddress(), left -> {
+                        connections.clients.remove(left);
+                        counts.removeConnection(left.evict());
+                    });
             if (!counts.addConnection(client.evict())) {
                 host.count(FixEvent.CONNECTION_REFUSED);
                 connection.close();

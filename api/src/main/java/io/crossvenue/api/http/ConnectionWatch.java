@@ -10,7 +10,9 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.PendingAnswer;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
+import io.netty.util.NetUtil;
 import io.vertx.core.http.HttpServerRequest;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf(ConnectionWatch.class, "watch");
 
     private final Channel channel;
+    private final String address;
     private final Loop loop;
     private final Capacity capacity;
     private final Patience patience;
@@ -60,6 +63,9 @@ final class ConnectionWatch implements RequestFeed.Listener {
         this.submits = submits;
         this.line = line;
         this.channel = channel;
+        address = channel.remoteAddress() instanceof InetSocketAddress remote
+                ? NetUtil.toSocketAddressString(remote)
+                : "";
         this.loop = loop;
         this.capacity = capacity;
         patience = capacity.patience();
@@ -105,7 +111,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
         Trader trader = giveBack != null && BearerKey.holdsKey(submit.authorization())
                 ? submits.traderWith(keyHash(submit.authorization()))
                 : null;
-        return trader == null ? null : () -> submits.serve(this, trader, submit, feed::answer);
+        return trader == null ? null : () -> submits.serve(this, trader, keyHash, submit, feed::answer);
     }
 
     /** Of the request whose last byte has just been passed on. */
@@ -218,5 +224,9 @@ final class ConnectionWatch implements RequestFeed.Listener {
         if (giveBack != null) {
             giveBack.run();
         }
+    }
+
+    String address() {
+        return address;
     }
 }

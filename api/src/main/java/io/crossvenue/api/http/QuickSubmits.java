@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
@@ -39,8 +40,14 @@ final class QuickSubmits {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    void serve(ConnectionWatch watch, Trader trader, PlainRequests.Submit submit, Consumer<HttpAnswer> send) {
+    void serve(
+            ConnectionWatch watch,
+            Trader trader,
+            String keyHash,
+            PlainRequests.Submit submit,
+            Consumer<HttpAnswer> send) {
         long startNs = apiThread.loop().nowNs();
+        Desk desk = apiThread.front().desk();
         unanswered++;
         watch.working();
         Runnable place = () -> {};
@@ -59,6 +66,8 @@ final class QuickSubmits {
             giveBack.run();
             watch.answered();
             send.accept(sent);
+            new AuditedRequest("POST", "/v1/orders", submit.body(), sent)
+                    .record(apiThread, startNs, desk, keyHash, watch);
             times.record(sent.status(), apiThread.loop().nowNs() - startNs);
             if (--unanswered == 0 && stopping) {
                 drained.complete(true);

@@ -74,6 +74,7 @@ final class RequestGate implements Handler<RoutingContext> {
         private final ConnectionWatch watch;
         private final long startNs = apiThread.loop().nowNs();
         private final Buffer body = Buffer.buffer(0);
+        private final Desk deskOnArrival = apiThread.front().desk();
         private String keyHash = "";
         private Runnable giveBack = () -> {};
         private Timing timing = Timing.NONE;
@@ -337,6 +338,14 @@ final class RequestGate implements Handler<RoutingContext> {
             return answer;
         }
 
+        /** A sheet of traders holds keys that no desk knows yet, so no sheet is kept. */
+        private void audit(HttpAnswer answer) {
+            boolean keepsBody = !operation.id().startsWith("upload");
+            new AuditedRequest(
+                            request.method().name(), request.uri(), keepsBody ? body.getBytes() : new byte[0], answer)
+                    .record(apiThread, startNs, deskOnArrival, keyHash, watch);
+        }
+
         void fail(RuntimeException failure) {
             finish(answerTo(failure), null);
         }
@@ -366,6 +375,9 @@ final class RequestGate implements Handler<RoutingContext> {
                 tellRevision(trader);
             }
             answer.send(request.response());
+            if (changes()) {
+                audit(answer);
+            }
             if (watch.clientGone()
                     && !request.response().ended()
                     && !request.response().closed()) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.ReadClock;
+import io.crossvenue.api.audit.AuditTrail;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.lang.reflect.InvocationHandler;
@@ -34,7 +35,7 @@ class ReadinessTest {
             }
             return null;
         });
-        return new ApiThread(loop, fake(Front.class, (self, method, args) -> ready), (ReadClock) null);
+        return new ApiThread(loop, fake(Front.class, (self, method, args) -> ready), (ReadClock) null, AuditTrail.NONE);
     }
 
     private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -149,8 +149,8 @@ public enum Promise {
             case STREAM_GOES_FORWARD -> ReadChecks::streamGoesForward;
             case STREAM_COMPLETE -> ReadChecks::streamComplete;
             case DROP_COPY -> AuditorChecks::dropCopy;
- case SEARCH_EXACT -> AuditorChecks::searchExact;
- case SMALL_UPDATES -> SmallUpdateChecks::addUp;
+            case SEARCH_EXACT -> AuditorChecks::searchExact;
+            case SMALL_UPDATES -> SmallUpdateChecks::addUp;
             case OWN_SIZE -> BookChecks::ownSize;
             case OWN_ORDERS_ONLY -> ControlChecks::ownOrdersOnly;
             case FIX_ANSWERS -> FixChecks::answers;

@@ -1,7 +1,7 @@
 package io.crossvenue.outside.client;
 
-import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Action;
+import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Event.Export;
 import io.crossvenue.outside.record.Event.Listing;
 import io.crossvenue.outside.record.Execution;
@@ -32,7 +32,8 @@ record Blotter(Caller caller) {
     /** It needs an auditor. */
     void search(long from, String trader, String contract, String status) throws InterruptedException {
         long sent = Micros.now();
-        List<OrderView> orders = pages("/v1/admin/orders?limit=40&from=%s&trader=%s&contract=%s&status=%s".formatted(Micros.format(from), trader, Request.encode(contract), status));
+        List<OrderView> orders = pages("/v1/admin/orders?limit=40&from=%s&trader=%s&contract=%s&status=%s"
+                .formatted(Micros.format(from), trader, Request.encode(contract), status));
         caller.record(new Event.Search(Micros.now(), sent, from, trader, contract, status, orders));
     }
 

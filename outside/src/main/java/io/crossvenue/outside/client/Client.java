@@ -26,7 +26,7 @@ public final class Client {
     private final List<Caller> everyone = new CopyOnWriteArrayList<>();
     private final AtomicInteger traderCount = new AtomicInteger();
     private final Tasks streams = new Tasks();
- private Runnable stopDropCopy = () -> {};
+    private Runnable stopDropCopy = () -> {};
 
     private Client(ClientOptions options, Operator operator) {
         this.options = options;
@@ -71,7 +71,9 @@ public final class Client {
         OrderDraw draw = new OrderDraw(options, traders.get(0).caller());
         long end = Micros.now() + options.seconds * Micros.SECOND;
         Tasks tasks = new Tasks();
- if (!options.basicTerms) { audit(draw, end, tasks); }
+        if (!options.basicTerms) {
+            audit(draw, end, tasks);
+        }
         tasks.start(() ->
                 repeat(end, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
         tasks.start(() -> repeat(end, 300, () -> Chance.oneOf(traders).dropAConnection()));
@@ -101,8 +103,12 @@ public final class Client {
         tasks.start(() -> repeat(end, 3000, dropCopy::drop));
         tasks.start(() -> repeat(end, 500, () -> {
             String trader = Chance.oneOf(traders).caller().trader();
-            new Blotter(auditor).search(Micros.now() - Chance.between(1, 15) * Micros.SECOND, Chance.oneOf(List.of("", trader)),
-                    Chance.oneOf(List.of("", draw.next(trader).contract())), Chance.oneOf(List.of("", "", "filled", "cancelled", "expired")));
+            new Blotter(auditor)
+                    .search(
+                            Micros.now() - Chance.between(1, 15) * Micros.SECOND,
+                            Chance.oneOf(List.of("", trader)),
+                            Chance.oneOf(List.of("", draw.next(trader).contract())),
+                            Chance.oneOf(List.of("", "", "filled", "cancelled", "expired")));
         }));
     }
 
@@ -124,7 +130,7 @@ public final class Client {
             new Blotter(trader.caller()).export();
         }
         traders.forEach(Trader::disconnect);
- stopDropCopy.run();
+        stopDropCopy.run();
         streams.finish(Routers.TIMEOUT);
     }
 

@@ -1,7 +1,7 @@
 package io.crossvenue.outside.client;
 
-import io.crossvenue.outside.record.Event;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.outside.record.Event;
 import io.crossvenue.outside.record.Event.Push;
 import io.crossvenue.outside.record.Event.SmallPush;
 import io.crossvenue.outside.record.Json;
@@ -27,9 +27,14 @@ final class OrderStream {
     private @Nullable Connection current;
     private volatile boolean stopped;
 
-    enum Kind { WHOLE, SMALL, DROP_COPY }
+    enum Kind {
+        WHOLE,
+        SMALL,
+        DROP_COPY
+    }
 
- OrderStream(Caller caller, Kind kind) { this.kind = kind;
+    OrderStream(Caller caller, Kind kind) {
+        this.kind = kind;
         this.caller = caller;
     }
 
@@ -75,7 +80,8 @@ final class OrderStream {
         connections++;
         String router = Chance.oneOf(caller.routers().urls()).toString().replaceFirst("^http", "ws");
         return URI.create(router)
-                .resolve((kind == Kind.DROP_COPY ? "/v1/admin/stream" : "/v1/stream") + "?live=true&heartbeat=true" + (kind == Kind.SMALL ? "&small=true" : "")
+                .resolve((kind == Kind.DROP_COPY ? "/v1/admin/stream" : "/v1/stream") + "?live=true&heartbeat=true"
+                        + (kind == Kind.SMALL ? "&small=true" : "")
                         + (cursor.isEmpty() ? "" : "&cursor=" + Request.encode(cursor)));
     }
 
@@ -95,10 +101,10 @@ final class OrderStream {
             OrderView order = Json.read(text, OrderView.class);
             caller.record(
                     switch (kind) {
- case WHOLE -> new Push(Micros.now(), caller.trader(), order);
- case SMALL -> new SmallPush(Micros.now(), caller.trader(), connections, order);
- case DROP_COPY -> new Event.Copy(Micros.now(), order);
- });
+                        case WHOLE -> new Push(Micros.now(), caller.trader(), order);
+                        case SMALL -> new SmallPush(Micros.now(), caller.trader(), connections, order);
+                        case DROP_COPY -> new Event.Copy(Micros.now(), order);
+                    });
         }
         cursor = message.path("cursor").asText(cursor);
         if (message.has("live")) {

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Push.class, name = "push"),
     @JsonSubTypes.Type(value = Event.SmallPush.class, name = "small"),
     @JsonSubTypes.Type(value = Event.Copy.class, name = "copy"),
- @JsonSubTypes.Type(value = Event.Search.class, name = "search"),
- @JsonSubTypes.Type(value = Event.Book.class, name = "book"),
+    @JsonSubTypes.Type(value = Event.Search.class, name = "search"),
+    @JsonSubTypes.Type(value = Event.Book.class, name = "book"),
     @JsonSubTypes.Type(value = Event.Fix.class, name = "fix"),
     @JsonSubTypes.Type(value = Event.Export.class, name = "export"),
     @JsonSubTypes.Type(value = Event.Outage.class, name = "outage")
@@ -72,7 +72,8 @@ public sealed interface Event {
     record Copy(long t, OrderView order) implements Event {}
 
     /** Every page of the auditor's search among the orders that entered at or after {@code from}. An empty filter selects any. */
-    record Search(long t, long sent, long from, String trader, String contract, String status, List<OrderView> orders) implements Event {}
+    record Search(long t, long sent, long from, String trader, String contract, String status, List<OrderView> orders)
+            implements Event {}
 
     /** An order on the trader's stream of small updates, with the number of the connection that carried it. */
     record SmallPush(long t, String trader, int connection, OrderView order) implements Event {}

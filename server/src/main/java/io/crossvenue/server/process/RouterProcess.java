@@ -1,6 +1,7 @@
 package io.crossvenue.server.process;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditFiles;
 import io.crossvenue.api.fix.FixAcceptor;
 import io.crossvenue.api.http.Capacity;
 import io.crossvenue.api.http.HttpApi;
@@ -32,6 +33,7 @@ import org.slf4j.LoggerFactory;
 /** A whole router on this machine: its shards, and the HTTP and FIX ports in front of them. */
 public final class RouterProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
+    private static final long AUDIT_LEAVES_BYTES = 2L << 30;
     private static final int API_THREADS_MAX = 4;
     private static final int CORES_FOR_AN_API_THREAD = 2;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
@@ -98,6 +100,8 @@ public final class RouterProcess implements AutoCloseable {
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
+        AuditFiles audit = new AuditFiles(settings.dataDir().resolve("audit"), router::clockMicros, AUDIT_LEAVES_BYTES);
+        stops.push(audit::close);
         HttpApi http = new HttpApi(
                 entry.http(),
                 httpTls == null ? null : host.newTlsPort(httpTls),
@@ -105,7 +109,7 @@ public final class RouterProcess implements AutoCloseable {
                 new HttpApi.Parts(
                         eventLoop -> {
                             Loop loop = host.adopt(eventLoop);
-                            return new ApiThread(loop, router.front(loop), host.newRandom());
+                            return new ApiThread(loop, router.front(loop), host.newRandom()).with(audit);
                         },
                         new OwnRouter(config, id, router, host, settings.venues()),
                         Capacity.standard(connections.http()),

@@ -75,7 +75,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         message.send();
         if (!type.equals("1")) {
             resender.keep(new SentMessages.Sent(sequence, type, sendingMicros(), fields));
-            application.reported();
+            application.reported(type, fields);
         }
     }
 
@@ -196,7 +196,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
             if (stage == Stage.CONNECTED) {
                 logon(message);
             } else if (!Header.garbled(message)) {
-                application.heard();
+                application.heard(message);
                 arrived(message);
             }
         });

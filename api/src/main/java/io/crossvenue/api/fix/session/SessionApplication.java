@@ -18,7 +18,7 @@ public interface SessionApplication {
     long resume(long nextExpected);
 
     /** A message of any type has come after the Logon, and has yet to be handled. */
-    void heard();
+    void heard(Inbound message);
 
     /** An application message. It may throw {@link BadField}, before it has acted. */
     void message(Inbound message);
@@ -27,7 +27,7 @@ public interface SessionApplication {
     void rejected(Inbound message);
 
     /** A report or a reject has been sent. */
-    void reported();
+    void reported(String type, byte[] fields);
 
     /** The trader has answered the last {@link AcceptorSession#askIfRead}. */
     void read();

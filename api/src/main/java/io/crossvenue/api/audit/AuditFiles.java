@@ -1,0 +1,236 @@
+package io.crossvenue.api.audit;
+
+import io.crossvenue.api.json.JsonOut;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.vertx.core.buffer.Buffer;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.LocalDate;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the audit trail as a file of JSON lines for each day. It drops entries rather than hold up an order or fill the disk, and then
+ * writes a line that says so.
+ */
+public final class AuditFiles implements AuditTrail, AutoCloseable {
+    static final int WAITING_BYTES_MAX = 32 << 20;
+
+    /** Anyone can send these, so only so many are kept in a second. */
+    static final int KEYLESS_MAX = 100;
+
+    private static final Logger LOG = LoggerFactory.getLogger(AuditFiles.class);
+    private static final int ENTRY_BYTES = 256;
+    private static final long WRITE_EVERY_MILLIS = 50;
+    private static final int WRITES_FOR_A_SYNC = 20;
+    private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
+
+    private final Path folder;
+    private final LongSupplier clockMicros;
+    private final long freeBytesMin;
+    private final Queue<AuditEntry> waiting = new ConcurrentLinkedQueue<>();
+    private final AtomicLong waitingBytes = new AtomicLong();
+    private final AtomicInteger keyless = new AtomicInteger();
+    private final AtomicReference<Gap> gap = new AtomicReference<>(Gap.NONE);
+    private final ScheduledExecutorService thread =
+            Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("audit-trail", true));
+
+    private @Nullable FileChannel file;
+    private LocalDate day = LocalDate.EPOCH;
+    private boolean started;
+    private boolean unsynced;
+    private boolean failing;
+    private long turns;
+
+    private record Gap(long lines, long fromMicros, long toMicros) {
+        static final Gap NONE = new Gap(0, Long.MAX_VALUE, 0);
+
+        Gap plus(Gap other) {
+            return new Gap(
+                    lines + other.lines, Math.min(fromMicros, other.fromMicros), Math.max(toMicros, other.toMicros));
+        }
+    }
+
+    /** It writes nothing while the folder's disk has less than {@code freeBytesMin} free. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public AuditFiles(Path folder, LongSupplier clockMicros, long freeBytesMin) {
+        this.folder = folder;
+        this.clockMicros = clockMicros;
+        this.freeBytesMin = freeBytesMin;
+        thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
+    }
+
+    @Override
+    public void add(AuditEntry entry) {
+        if (waitingBytes.get() < WAITING_BYTES_MAX
+                && (entry.hasValidKey() || keyless.incrementAndGet() <= KEYLESS_MAX)) {
+            waitingBytes.addAndGet(ENTRY_BYTES + entry.bytes());
+            waiting.add(entry);
+        } else {
+            drop(entry);
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.execute(() -> write(true));
+        thread.shutdown();
+        try {
+            thread.awaitTermination(2, TimeUnit.SECONDS);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void drop(AuditEntry entry) {
+        gap.accumulateAndGet(new Gap(1, entry.atMicros(), entry.atMicros()), Gap::plus);
+    }
+
+    private void write(boolean last) {
+        boolean syncs = last || ++turns % WRITES_FOR_A_SYNC == 0;
+        if (syncs) {
+            keyless.set(0);
+        }
+        List<AuditEntry> entries =
+                Stream.generate(waiting::remove).limit(waiting.size()).toList();
+        Gap dropped = gap.getAndSet(Gap.NONE);
+        try {
+            Buffer lines = lines(entries, dropped, last);
+            if (lines.length() > 0) {
+                append(lines);
+            }
+            if (syncs && unsynced && file != null) {
+                file.force(false);
+                unsynced = false;
+            }
+        } catch (IOException | RuntimeException e) {
+            gap.accumulateAndGet(dropped, Gap::plus);
+            entries.forEach(this::drop);
+            if (!failing) {
+                LOG.error("The audit trail in {} has a gap from now on: {}", folder, e.toString());
+            }
+            failing = true;
+        }
+        entries.forEach(entry -> waitingBytes.addAndGet(-ENTRY_BYTES - entry.bytes()));
+        // It is opened afresh each second, in case an operator has moved it away.
+        if (syncs || failing) {
+            closeFile();
+        }
+    }
+
+    private Buffer lines(List<AuditEntry> entries, Gap dropped, boolean last) throws IOException {
+        Buffer lines = Buffer.buffer();
+        if (!started) {
+            if (!lastRunStopped()) {
+                note(
+                        lines,
+                        "gap",
+                        out -> out.text(
+                                "why", "the last run did not stop cleanly, so its last requests may be missing"));
+            }
+            note(lines, "start", out -> {});
+        }
+        entries.forEach(entry -> lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out)))
+                .appendString("\n"));
+        if (dropped.lines > 0) {
+            note(
+                    lines,
+                    "gap",
+                    out -> out.number("lines", dropped.lines)
+                            .time("from", dropped.fromMicros)
+                            .time("to", dropped.toMicros));
+        }
+        if (last) {
+            note(lines, "stop", out -> {});
+        }
+        return lines;
+    }
+
+    private void note(Buffer lines, String event, Consumer<JsonOut> fields) {
+        lines.appendBuffer(JsonOut.render(
+                        event,
+                        (out, name) -> fields.accept(
+                                out.time("time", clockMicros.getAsLong()).text("event", name))))
+                .appendString("\n");
+    }
+
+    private void append(Buffer lines) throws IOException {
+        LocalDate today = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(clockMicros.getAsLong()));
+        FileChannel open = file != null && today.equals(day) ? file : open(today);
+        for (ByteBuffer rest = ByteBuffer.wrap(lines.getBytes()); rest.hasRemaining(); ) {
+            open.write(rest);
+        }
+        started = true;
+        unsynced = true;
+        failing = false;
+    }
+
+    private FileChannel open(LocalDate today) throws IOException {
+        closeFile();
+        if (!Files.isDirectory(folder)) { // It may be a link to another disk.
+            Files.createDirectory(folder);
+        }
+        if (folder.toFile().getUsableSpace() < freeBytesMin) {
+            throw new IOException("its disk has under " + (freeBytesMin >> 20) + " MiB free");
+        }
+        Path path = folder.resolve(today + ".jsonl");
+        FileChannel opened = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
+        file = opened;
+        day = today;
+        if (opened.size() > 0 && !endsWith(path, "\n")) {
+            opened.write(ByteBuffer.wrap(new byte[] {'\n'})); // A line that was cut short must not spoil the next.
+        }
+        return opened;
+    }
+
+    private void closeFile() {
+        FileChannel open = file;
+        file = null;
+        if (open != null) {
+            try {
+                open.close();
+            } catch (IOException e) {
+                LOG.warn("Cannot close the audit trail: {}", e.toString());
+            }
+        }
+    }
+
+    private boolean lastRunStopped() throws IOException {
+        if (!Files.isDirectory(folder)) {
+            return true;
+        }
+        try (Stream<Path> files = Files.list(folder)) {
+            Optional<Path> newest =
+                    files.filter(path -> path.toString().endsWith(".jsonl")).max(Comparator.naturalOrder());
+            return newest.isEmpty() || endsWith(newest.get(), STOP_ENDING);
+        }
+    }
+
+    private static boolean endsWith(Path path, String ascii) throws IOException {
+        try (InputStream in = Files.newInputStream(path)) {
+            in.skipNBytes(Math.max(0, Files.size(path) - ascii.length()));
+            return new String(in.readAllBytes(), StandardCharsets.US_ASCII).equals(ascii);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+package io.crossvenue.api.fix;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.audit.AuditEntry;
+import io.crossvenue.fix.FixFields;
+import io.crossvenue.fix.Tag;
+import io.crossvenue.router.front.Front;
+import java.nio.charset.StandardCharsets;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Puts one FIX connection's changes in the audit trail, and from the first of them on, the messages that may answer one. */
+final class SessionAudit {
+    private static final String CHANGES = "DFGq";
+    private static final String ANSWERS = "389jr";
+    private static final int NEW_PASSWORD = 925;
+    private static final Set<Integer> SECRET = Set.of(Tag.PASSWORD, NEW_PASSWORD, Tag.RAW_DATA);
+
+    private final ApiThread apiThread;
+    private final String address;
+    private final String keyHash;
+    private boolean anyChange;
+
+    SessionAudit(ApiThread apiThread, String address, String keyHash) {
+        this.apiThread = apiThread;
+        this.address = address;
+        this.keyHash = keyHash;
+    }
+
+    void received(FixFields message) {
+        if (CHANGES.indexOf(message.type()) >= 0) {
+            anyChange = true;
+            FixFields kept = message.copy();
+            add("fix-request", kept.length(), (out, scrub) -> out.text("terms", scrub.apply(text(kept))));
+        }
+    }
+
+    void sent(String type, byte[] fields) {
+        if (anyChange && ANSWERS.contains(type)) {
+            add(
+                    "fix-answer",
+                    fields.length,
+                    (out, scrub) -> out.text(
+                            "answer",
+                            scrub.apply("35=" + type + "|"
+                                    + new String(fields, StandardCharsets.UTF_8).replace('\1', '|'))));
+        }
+    }
+
+    private void add(String event, int bytes, AuditEntry.Details details) {
+        Front front = apiThread.front();
+        apiThread
+                .audit()
+                .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, address, bytes, details));
+    }
+
+    private static String text(FixFields message) {
+        return IntStream.range(0, message.size())
+                .map(message::tagAt)
+                .distinct()
+                .filter(tag -> !SECRET.contains(tag))
+                .mapToObj(tag -> tag + "=" + message.excerpt(tag) + "|")
+                .collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,140 @@
+package io.crossvenue.api.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class AuditFilesTest {
+    private static final String KEY = "a/chosen=key-of-anns";
+    private static final long DAY = TimeUnit.DAYS.toMicros(1);
+    private static final Desk DESK = Desk.EMPTY.after(new Revision(
+            1,
+            0,
+            "init",
+            1,
+            new DeskChange.PutTraders(List.of(new Trader("ann", Role.TRADER, List.of(Keys.hash(KEY)), Limits.UNSET)))));
+
+    @TempDir
+    Path home;
+
+    private final AtomicLong clock = new AtomicLong(DAY);
+
+    @Test
+    void eachDayHasAFileAndNoKeyIsInIt() throws Exception {
+        try (AuditFiles trail = open(0)) {
+            trail.add(entry(KEY, 0, "{\"account\":\"" + KEY + "\",\"id\":\"x" + Keys.newKey() + "\"}"));
+            await("1970-01-02", "account");
+            clock.set(2 * DAY);
+            trail.add(entry(KEY, 0, "tomorrow"));
+        }
+
+        assertThat(file("1970-01-02"))
+                .content()
+                .contains("\"start\"", "\"trader\":\"ann\"", "x[a key]")
+                .doesNotContain(KEY, "cv_", "gap");
+        assertThat(file("1970-01-03")).content().contains("tomorrow", "\"stop\"");
+    }
+
+    @Test
+    void aCrashIsAGapAndACleanStopIsNot() throws Exception {
+        open(0).close();
+        open(0).close();
+        assertThat(file("1970-01-02")).content().doesNotContain("gap");
+
+        Files.writeString(file("1970-01-02"), "{\"cut sho", StandardOpenOption.APPEND);
+        open(0).close();
+
+        assertThat(Files.readAllLines(file("1970-01-02")).get(5))
+                .startsWith("{\"time\"")
+                .contains("gap", "did not stop cleanly");
+    }
+
+    @Test
+    void whatAStalledWriterHasNoRoomForIsCounted() throws Exception {
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        try (AuditFiles trail = open(0)) {
+            trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), "", 0, (out, scrub) -> {
+                stalled.complete(true);
+                resumed.join();
+            }));
+            stalled.join();
+            IntStream.range(0, AuditFiles.KEYLESS_MAX + 3).forEach(n -> trail.add(entry("wrong", 0, "keyless")));
+            trail.add(entry(KEY, AuditFiles.WAITING_BYTES_MAX, "large"));
+            trail.add(entry(KEY, 0, "dropped"));
+            resumed.complete(true);
+            await("1970-01-02", "gap");
+        }
+
+        assertThat(file("1970-01-02"))
+                .content()
+                .contains("large", "\"lines\":4")
+                .doesNotContain("dropped");
+    }
+
+    @Test
+    void whatCannotBeWrittenIsCountedOnceTheDiskWorks() throws Exception {
+        Files.createFile(home.resolve("audit"));
+        try (AuditFiles trail = open(0)) {
+            for (int n = 0; n < 2; n++) {
+                CompletableFuture<Boolean> tried = new CompletableFuture<>();
+                trail.add(new AuditEntry(DAY, "try" + n, DESK, "", "", 0, (out, scrub) -> tried.complete(true)));
+                tried.join();
+            }
+            Files.delete(home.resolve("audit"));
+            await("1970-01-02", "gap");
+        }
+
+        assertThat(file("1970-01-02")).content().contains("\"start\"").doesNotContain("try0");
+    }
+
+    @Test
+    void itLeavesTheLastOfTheDiskToTheLog() {
+        open(Long.MAX_VALUE).close();
+
+        assertThat(home.resolve("audit")).isEmptyDirectory();
+    }
+
+    private AuditFiles open(long freeBytesMin) {
+        return new AuditFiles(home.resolve("audit"), clock::get, freeBytesMin);
+    }
+
+    private AuditEntry entry(String key, int bytes, String terms) {
+        return new AuditEntry(
+                clock.get(),
+                "http",
+                DESK,
+                Keys.hash(key),
+                "here",
+                bytes,
+                (out, scrub) -> out.text("terms", scrub.apply(terms)));
+    }
+
+    private Path file(String day) {
+        return home.resolve("audit").resolve(day + ".jsonl");
+    }
+
+    private void await(String day, String text) throws Exception {
+        while (!Files.exists(file(day)) || !Files.readString(file(day)).contains(text)) {
+            Thread.sleep(10);
+        }
+    }
+}
