@@ -3,7 +3,7 @@ import { count, duration } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { state, table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
-import { askToSettleLost, isLost, lastAnswer, STUCK_MS } from "./lost-children.js";
+import { askToSettleLost, isLost, STUCK_MS } from "./lost-children.js";
 import { withOrderLinks } from "./order-links.js";
 import { askToSettle } from "./settle.js";
 
@@ -20,7 +20,6 @@ const COLUMNS = [
   { title: "Contract", style: "name", cell: ({ contract }) => contract },
   { title: "Size", style: "number", cell: ({ size }) => count(size) },
   { title: "Queries", style: "number", cell: ({ queries }) => count(queries) },
-  { title: "Last answer", cell: lastAnswer },
   {
     title: "By hand",
     style: "number.tight",

@@ -25,6 +25,8 @@ class EndCheckTest {
                         paused(ioc().child(22, "elm", "L-1", 5)
                                 .done(23, "elm", "L-1", "cancelled")
                                 .venue(50, "elm", "query", "L-1", ""))),
+                named("for a reject that its venue remembers", paused(rejectedOnElm(false, 1_000))),
+                named("for a query that only crossed a reject", paused(rejectedOnElm(true, 23))),
                 named("and not even paused", lostOn("elm").report(1_100, "L", "working", 0)));
     }
 
@@ -74,6 +76,7 @@ class EndCheckTest {
     static Stream<Named<RunRecords>> excused() {
         return Stream.of(
                 named("paused for a child lost on a venue without finality", paused(lostOn("elm"))),
+                named("paused for a reject that its venue has forgotten", paused(rejectedOnElm(true, 1_000))),
                 named(
                         "paused for a child that never reached such a venue",
                         paused(ioc().venue(50, "elm", "query", "L-1", ""))),
@@ -125,6 +128,13 @@ class EndCheckTest {
 
     private static RunRecords lostOn(String venue) {
         return ioc().child(22, venue, "L-1", 5).done(23, venue, "L-1", "lost").venue(25, venue, "query", "L-1", "");
+    }
+
+    private static RunRecords rejectedOnElm(boolean forgets, long askedMs) {
+        return ioc().venue(1, "elm", "state", "", "'finality':'none','expiry':'none','forgetsRejects':" + forgets)
+                .child(22, "elm", "L-1", 5)
+                .done(23, "elm", "L-1", "rejected")
+                .venue(askedMs, "elm", "query", "L-1", "");
     }
 
     private static RunRecords paused(RunRecords records) {

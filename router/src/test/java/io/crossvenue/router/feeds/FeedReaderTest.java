@@ -22,6 +22,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.virtual.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -102,6 +103,30 @@ class FeedReaderTest {
         assertThat(market.feed("alder").live()).isFalse();
         assertThat(market.books("other").get(0).state()).isEqualTo(Book.State.AWAITED);
         assertThat(dials).isEqualTo(2);
+    }
+
+    @Test
+    void aVenueThatRefusesHandshakesIsDialledAtItsAdaptersPace() {
+        Host host = world.machine("other").start();
+        Loop loop = host.newLoop("feeds");
+        long startNs = loop.nowNs();
+        List<Long> dialledSec = new ArrayList<>();
+        SessionPace slow = new SessionPace(Duration.ofSeconds(1), Duration.ofSeconds(4), Duration.ofSeconds(1));
+        new Feeds(
+                        host,
+                        loop,
+                        List.of(new Feeds.Source("birch", slow, listener -> {
+                            dialledSec.add(
+                                    Duration.ofNanos(loop.nowNs() - startNs).toSeconds());
+                            loop.execute(() -> listener.closed("refused"));
+                            return dial(listener);
+                        })),
+                        1)
+                .join(loop, new Market(0, 1));
+
+        world.runFor(Duration.ofSeconds(12));
+
+        assertThat(dialledSec).containsExactly(0L, 1L, 3L, 7L, 11L);
     }
 
     @Test
