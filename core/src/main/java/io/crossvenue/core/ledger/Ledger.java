@@ -327,12 +327,6 @@ public final class Ledger {
         return command.applyTo(this, atMicros);
     }
 
-    /** Prototype: takes an order as another ledger made it, with no check. */
-    public void take(Order order) {
-        lastNumber = Math.max(lastNumber, order.number());
-        put(order);
-    }
-
     boolean adopt(LedgerRules next) {
         if (rules.atLeast(next)) {
             return false;

@@ -1,8 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import java.util.SplittableRandom;
-import java.util.function.BiConsumer;
-import io.crossvenue.core.order.Order;
 import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -140,7 +137,6 @@ public final class LedgerBenchmark {
             log.add(entry(commands));
         }
         log.add(entry(reports));
-        compareDesigns(log, parents);
         time(
                 "parent of " + log.stream().mapToLong(entry -> entry.length).sum() / parents + " log bytes",
                 parents,
@@ -155,38 +151,6 @@ public final class LedgerBenchmark {
                         }
                     }
                 });
-    }
-
-    /** Each design is timed just after another ledger has applied the same entry, as on a leader. */
-    private void compareDesigns(List<byte[]> log, int parents) {
-        record Done(byte[] bytes, CommandBatch entry, List<Order> orders, List<byte[]> ended) {}
-        java.util.Map<String, BiConsumer<Ledger, Done>> designs = new java.util.LinkedHashMap<>();
-        designs.put("decode and apply", (to, done) -> Codec.decode(done.bytes, CommandBatch.class).commands().forEach(command -> to.apply(command, done.entry.atMicros())));
-        designs.put("apply the leader's own commands", (to, done) -> done.entry.commands().forEach(command -> to.apply(command, done.entry.atMicros())));
-        designs.put("take the leader's own orders", (to, done) -> done.orders.forEach(to::take));
-        designs.put("unpack and take only final orders", (to, done) -> done.ended.forEach(bytes -> to.take(Codec.decode(bytes, Order.class))));
-        designs.forEach((name, design) -> {
-            List<Order> changed = new ArrayList<>();
-            Ledger ahead = ledger.copy(changed::add);
-            Ledger second = ledger.copy(order -> {});
-            long spentNs = 0;
-            long secondAgo = ahead.version();
-            for (int i = 0; i < log.size(); i++) {
-                changed.clear();
-                CommandBatch entry = Codec.decode(log.get(i), CommandBatch.class);
-                entry.commands().forEach(command -> ahead.apply(command, entry.atMicros()));
-                Done done = new Done(log.get(i), entry, changed, changed.stream().filter(Order::isFinal).map(Codec::encode).toList());
-                long beganNs = threads.getCurrentThreadCpuTime();
-                design.accept(second, done);
-                spentNs += threads.getCurrentThreadCpuTime() - beganNs;
-                if (i % (PARENTS_PER_SECOND / PARENTS_PER_ENTRY) == 0) {
-                    ahead.apply(new ShardCommand.Evict(secondAgo), 0);
-                    second.apply(new ShardCommand.Evict(secondAgo), 0);
-                    secondAgo = ahead.version();
-                }
-            }
-            System.out.printf("%-48s %12.1f us%n", name, spentNs / 1e3 / parents);
-        });
     }
 
     /** Each amendment replaces the child of one of 200 quotes. */
@@ -229,7 +193,7 @@ public final class LedgerBenchmark {
 
     private void submit(List<Command> commands, TimeInForce timeInForce, long size) {
         number++;
-        OrderKey key = keyOf(number);
+        OrderKey key = new OrderKey("T" + random.nextInt(TRADERS), "C" + number % CONTRACTS, "order-" + number);
         List<Level> seen = VENUES.stream()
                 .map(venue -> new Level(venue, 5_000, 501_750, 400_00))
                 .toList();
@@ -238,10 +202,6 @@ public final class LedgerBenchmark {
                 new Terms(Side.BUY, Outcome.YES, Sizes.of(size), 5_200, timeInForce, 0),
                 FRESH,
                 new Arrival(seen, "elm", Sizes.of(size), 18_250 * size, List.of(), 0)));
-    }
-
-    private static OrderKey keyOf(long order) {
-        return new OrderKey("T" + new SplittableRandom(order).nextInt(TRADERS), "C" + order % CONTRACTS, "order-" + order);
     }
 
     private Command route(long order, long size, boolean resting) {
@@ -254,7 +214,7 @@ public final class LedgerBenchmark {
                 "X" + random.nextLong(1L << 40), 5_000, Sizes.of(last), 0, nowMicros, LiquidityFlag.TAKER, null);
         return new Command.Report(
                 order,
-                OrderIds.child(ids.of(order, keyOf(order)), place),
+                OrderIds.child(ids.of(order), place),
                 state,
                 Sizes.of(filled),
                 last == 0 ? List.of() : List.of(fill),
