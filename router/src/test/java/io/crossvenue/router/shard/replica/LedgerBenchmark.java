@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.replica;
 
+import java.util.SplittableRandom;
 import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -193,7 +194,7 @@ public final class LedgerBenchmark {
 
     private void submit(List<Command> commands, TimeInForce timeInForce, long size) {
         number++;
-        OrderKey key = new OrderKey("T" + random.nextInt(TRADERS), "C" + number % CONTRACTS, "order-" + number);
+        OrderKey key = keyOf(number);
         List<Level> seen = VENUES.stream()
                 .map(venue -> new Level(venue, 5_000, 501_750, 400_00))
                 .toList();
@@ -202,6 +203,10 @@ public final class LedgerBenchmark {
                 new Terms(Side.BUY, Outcome.YES, Sizes.of(size), 5_200, timeInForce, 0),
                 FRESH,
                 new Arrival(seen, "elm", Sizes.of(size), 18_250 * size, List.of(), 0)));
+    }
+
+    private static OrderKey keyOf(long order) {
+        return new OrderKey("T" + new SplittableRandom(order).nextInt(TRADERS), "C" + order % CONTRACTS, "order-" + order);
     }
 
     private Command route(long order, long size, boolean resting) {
@@ -214,7 +219,7 @@ public final class LedgerBenchmark {
                 "X" + random.nextLong(1L << 40), 5_000, Sizes.of(last), 0, nowMicros, LiquidityFlag.TAKER, null);
         return new Command.Report(
                 order,
-                OrderIds.child(ids.of(order), place),
+                OrderIds.child(ids.of(order, keyOf(order)), place),
                 state,
                 Sizes.of(filled),
                 last == 0 ? List.of() : List.of(fill),
