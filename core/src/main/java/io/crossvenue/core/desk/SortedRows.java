@@ -16,11 +16,20 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortedRows<V> {
     private static final int BLOCK_ROWS_MAX = 128;
+    private static final int FOUND_MAX = 1 << 14;
 
     /** None is empty. */
     private final List<Block<V>> blocks;
 
     private final int size;
+
+    /**
+     * Rows that were found lately, by their names' hashes. A search reads a dozen names, and each order needs several. Threads
+     * share it without a lock, which is safe because its entries are immutable and any may be lost.
+     */
+    private @Nullable Found<V> @Nullable [] found;
+
+    private record Found<V>(String name, V row) {}
 
     private record Block<V>(List<String> names, List<V> rows) {}
 
@@ -42,9 +51,29 @@ final class SortedRows<V> {
         if (blocks.isEmpty()) {
             return null;
         }
+        @Nullable Found<V>[] lately = lately();
+        int slot = (name.hashCode() * 0x9E3779B9 >>> Short.SIZE) & (lately.length - 1);
+        Found<V> known = lately[slot];
+        if (known != null && known.name.equals(name)) {
+            return known.row;
+        }
         Block<V> block = blocks.get(blockOf(name));
         int place = Collections.binarySearch(block.names, name);
-        return place < 0 ? null : block.rows.get(place);
+        if (place < 0) {
+            return null;
+        }
+        lately[slot] = new Found<>(block.names.get(place), block.rows.get(place));
+        return block.rows.get(place);
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable Found<V>[] lately() {
+        @Nullable Found<V>[] table = found;
+        if (table == null) {
+            table = (Found<V>[]) new Found<?>[Math.min(FOUND_MAX, 8 * Integer.highestOneBit(size))];
+            found = table;
+        }
+        return table;
     }
 
     /** A view, which costs nothing until it is read. */
