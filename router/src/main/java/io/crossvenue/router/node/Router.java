@@ -313,7 +313,7 @@ public final class Router {
             return held.values().iterator().next().loop;
         }
         Loop loop = host.newLoop("feeds");
-        context.load().pace(loop);
+        context.load().paceFeeds(loop);
         return loop;
     }
 
