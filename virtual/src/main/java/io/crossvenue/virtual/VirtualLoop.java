@@ -27,8 +27,7 @@ final class VirtualLoop implements Loop {
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
     private final TimeBudget budget = new TimeBudget(this);
-    private Rest rest = Rest.NONE;
-    private boolean workLeft;
+    private long napNs;
     private long tasksRun;
     private long computesUntilNs;
     private boolean wakeDue;
@@ -69,7 +68,6 @@ final class VirtualLoop implements Loop {
         ScheduledEvent event =
                 world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
         event.timer = true;
-        workLeft |= delayNs <= 0;
         return event;
     }
 
@@ -79,8 +77,8 @@ final class VirtualLoop implements Loop {
     }
 
     @Override
-    public void restBetweenTurns(Rest newRest) {
-        rest = newRest;
+    public void napBetweenTurns(long ns) {
+        napNs = ns;
     }
 
     @Override
@@ -139,7 +137,7 @@ final class VirtualLoop implements Loop {
                 ready.remove().run();
                 tasksRun++;
                 if (ready.isEmpty()) {
-                    endTurn();
+                    busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs + process.waitForProcessorNs());
                 }
             }
         } catch (Throwable e) {
@@ -150,12 +148,6 @@ final class VirtualLoop implements Loop {
         if (process.runnable()) {
             wake();
         }
-    }
-
-    private void endTurn() {
-        long restNs = workLeft ? 0 : rest.turnNs(process.originNs + world.horizonNs());
-        workLeft = false;
-        busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + restNs + process.waitForProcessorNs());
     }
 
     private static boolean isTimer(Runnable task) {

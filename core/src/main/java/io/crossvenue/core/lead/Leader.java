@@ -95,8 +95,7 @@ public final class Leader {
     private Iterator<Order> toInherit = Collections.emptyIterator();
     private Iterator<Order> toWatch = toInherit;
     private boolean inheritedMany;
-    private boolean sendsAChild;
-    private boolean endsAnOrder;
+    private boolean pressing;
 
     /** Takes over from a ledger that holds every entry of earlier terms. */
     public Leader(
@@ -277,19 +276,15 @@ public final class Leader {
     }
 
     /**
-     * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child.
+     * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child or end
+     * an order. The others are not urgent, so they may share the next log entry.
      */
     public boolean decide() {
         if (!inheriting()) {
             killSwitches.follow();
         }
         decisions.make(routing);
-        return sendsAChild;
-    }
-
-    /** Whether the commands so far end an order. */
-    public boolean endsAnOrder() {
-        return endsAnOrder;
+        return pressing;
     }
 
     public boolean hasCommands() {
@@ -299,8 +294,7 @@ public final class Leader {
     /** Hands over the commands so far, oldest first. */
     public List<CommandBatch> nextEntries() {
         decide();
-        sendsAChild = false;
-        endsAnOrder = false;
+        pressing = false;
         return proposals.take();
     }
 
@@ -411,7 +405,7 @@ public final class Leader {
     private final class Changes implements Ledger.Listener {
         @Override
         public void changed(Order order) {
-            endsAnOrder |= order.isFinal();
+            pressing |= order.isFinal();
             restingOrders.follow(order);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
@@ -421,7 +415,7 @@ public final class Leader {
 
         @Override
         public void accepted(Order order) {
-            sendsAChild = true;
+            pressing = true;
         }
 
         @Override

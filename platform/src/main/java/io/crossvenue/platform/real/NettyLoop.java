@@ -21,7 +21,7 @@ final class NettyLoop implements Loop {
 
     private final RealHost host;
     private final EventLoop eventLoop;
-    private final Rests rests;
+    private final Naps naps;
     private final TimeBudget budget = new TimeBudget(this);
     /** 0 until the thread has started. */
     private volatile long threadId;
@@ -29,7 +29,7 @@ final class NettyLoop implements Loop {
     NettyLoop(RealHost host, EventLoop eventLoop) {
         this.host = host;
         this.eventLoop = eventLoop;
-        rests = new Rests((SingleThreadEventLoop) eventLoop);
+        naps = new Naps((SingleThreadEventLoop) eventLoop);
         execute(() -> threadId = Thread.currentThread().getId());
     }
 
@@ -58,9 +58,6 @@ final class NettyLoop implements Loop {
 
     @Override
     public Timer schedule(long delayNs, Runnable task) {
-        if (delayNs <= 0) {
-            rests.workLeft();
-        }
         try {
             Future<?> scheduled = eventLoop.schedule(guarded(task), delayNs, TimeUnit.NANOSECONDS);
             return () -> scheduled.cancel(false);
@@ -76,8 +73,8 @@ final class NettyLoop implements Loop {
     }
 
     @Override
-    public void restBetweenTurns(Rest rest) {
-        rests.follow(rest);
+    public void napBetweenTurns(long ns) {
+        naps.spaceTurnsBy(ns);
     }
 
     @Override
@@ -103,7 +100,7 @@ final class NettyLoop implements Loop {
 
     void run(Runnable task) {
         if (!eventLoop.isShuttingDown()) {
-            rests.working();
+            naps.working();
             host.guard(task);
         }
     }

@@ -14,8 +14,6 @@ import java.util.List;
  * a mismatch it sends no entries until the follower has confirmed where its log stands.
  */
 final class FollowerReplicator {
-    static final long NOTHING_HELD = Long.MAX_VALUE;
-
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int WINDOW_MESSAGES = 2048;
@@ -36,8 +34,6 @@ final class FollowerReplicator {
     private long flow = 1;
     private long queryRoundSent;
     private long commitIndexSent;
-    private long entriesSentAtNs;
-    private long commitToldAtNs;
     private int silentBeats;
 
     private record Sent(long lastIndex, int bytes) {}
@@ -51,8 +47,6 @@ final class FollowerReplicator {
         this.follower = follower;
         this.lastAnswer = new LastHeard(group.loop());
         this.nextIndex = node.last().index();
-        entriesSentAtNs = group.loop().nowNs() - group.timeoutNs();
-        commitToldAtNs = entriesSentAtNs;
     }
 
     int follower() {
@@ -85,27 +79,7 @@ final class FollowerReplicator {
         heartbeat();
     }
 
-    long matchIndex() {
-        return node.matchIndex(follower);
-    }
-
-    /**
-     * Sends what is new. Returns how soon it must be called again for what it has held back, or {@link #NOTHING_HELD}.
-     *
-     * @param needed whether the next commit is expected to wait for this follower
-     */
-    long pump(boolean needed, long nowNs) {
-        long heldNs = needed || nextIndex > node.last().index() ? 0 : entriesSentAtNs + io.crossvenue.platform.Knobs.spare*1000 - nowNs;
-        if (heldNs <= 0) {
-            sendNew(nowNs);
-        }
-        if (queryRoundSent < node.queryRound()) {
-            heartbeat();
-        }
-        return heldNs > 0 ? heldNs : tellCommit(nowNs);
-    }
-
-    private void sendNew(long nowNs) {
+    void pump() {
         for (int sent = 0;
                 sent < MESSAGES_AT_ONCE
                         && !probing
@@ -119,26 +93,22 @@ final class FollowerReplicator {
                 heartbeat();
             } else {
                 sendEntries(base);
- entriesSentAtNs = nowNs;
-}
-}
+            }
+        }
+        if (queryRoundSent < node.queryRound()) {
+            heartbeat();
+        }
+        tellCommit();
     }
 
-    /** A follower shows traders what it has applied, so it is told of a commit even if no entry comes to carry the news. */
-    private long tellCommit(long nowNs) {
+    /** A follower shows traders what it has applied, so it does not wait for the next entry to hear of a commit. */
+    private void tellCommit() {
         long index = Math.min(node.commitIndex(), nextIndex - 1);
         Position committed = probing || index <= commitIndexSent ? null : node.positionAt(index);
-        if (committed == null) {
-            return NOTHING_HELD;
+        if (committed != null) {
+            commitIndexSent = index;
+            links.send(follower, new ReplicaMessage.Committed(committed));
         }
-        long heldNs = commitToldAtNs + io.crossvenue.platform.Knobs.notice*1000 - nowNs;
-        if (heldNs > 0) {
-            return heldNs;
-        }
-        commitToldAtNs = nowNs;
-        commitIndexSent = index;
-        links.send(follower, new ReplicaMessage.Committed(committed));
-        return NOTHING_HELD;
     }
 
     void answered(ReplicaMessage.Appended answer) {

@@ -35,7 +35,6 @@ final class Leadership {
     private final Snapshots snapshots;
     private final IntUnaryOperator fitness;
     private final int term;
-    private final FollowerPace pace;
     private final Map<Integer, FollowerReplicator> feeders = new LinkedHashMap<>();
     private List<Integer> successors = List.of();
     private boolean serving;
@@ -62,11 +61,6 @@ final class Leadership {
         this.snapshots = snapshots;
         this.fitness = fitness;
         this.term = node.term();
-        this.pace = new FollowerPace(group, () -> {
- if (!isOver()) {
- feed();
- }
- });
         this.commitIndexAtBeat = node.last().index();
         regroup();
     }
@@ -77,7 +71,6 @@ final class Leadership {
         group.others()
                 .forEach(router -> feeders.computeIfAbsent(
                         router, added -> new FollowerReplicator(group, node, links, snapshots, added)));
-        pace.regroup(feeders.values());
         if (successor != null && !group.isPeer(successor.follower())) {
             stepDown(ReplicationEvent.HANDED_OVER, "its successor has moved away");
         }
@@ -156,7 +149,7 @@ final class Leadership {
 
     /** Sends what is new, and ends a handover once the successor has everything and it has all been applied here. */
     void pump() {
-        feed();
+        feeders.values().forEach(FollowerReplicator::pump);
         Position last = node.last();
         if (successor != null && applier.applied().equals(last) && successor.hasReached(last.index())) {
             links.send(successor.follower(), new ReplicaMessage.TakeOver(term, last));
@@ -181,10 +174,6 @@ final class Leadership {
             handOver(router -> true); // If no follower keeps up either, an election would not help.
         }
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
-    }
-
-    private void feed() {
-        pace.pump(successor != null);
     }
 
     boolean hearsMajority() {

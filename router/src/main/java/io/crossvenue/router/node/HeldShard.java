@@ -50,7 +50,7 @@ final class HeldShard {
         this.stores = stores;
         self = context.settings().membership().self();
         loop = context.host().newLoop("shard-" + number);
-        loop.restBetweenTurns(began -> context.load().scaled(io.crossvenue.platform.Knobs.follow));
+        context.load().pace(loop);
     }
 
     /** Call it on the loop, once the cluster's identity is known. */

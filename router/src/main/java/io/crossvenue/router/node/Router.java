@@ -1,7 +1,5 @@
 package io.crossvenue.router.node;
 
-import io.crossvenue.router.Mailbox;
-import io.crossvenue.router.WireThread;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
@@ -312,15 +310,10 @@ public final class Router {
     /** A lone shard reads the feeds itself, since another thread would only add a wake-up for each packet. */
     private Loop feedsLoop(Host host) {
         if (held.size() == 1) {
-            Loop own = held.values().iterator().next().loop;
-            if (!Boolean.getBoolean("wire")) return own;
- Loop wire = host.newLoop("feeds");
-            wire.restBetweenTurns(began -> 200_000);
-            WireThread.OF.put(own, new WireThread(wire, new Mailbox(own, wire), new Mailbox(wire, own)));
-            return wire;
+            return held.values().iterator().next().loop;
         }
         Loop loop = host.newLoop("feeds");
-        context.load().paceFeeds(loop);
+        context.load().pace(loop);
         return loop;
     }
 

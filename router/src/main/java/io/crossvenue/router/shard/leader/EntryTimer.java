@@ -19,7 +19,6 @@ final class EntryTimer {
     /** The most that the commands at hand can wait for. */
     enum Urgency {
         NEWS,
-        END,
         /** Someone waits for them. They keep the gap between entries, which is 0 on a quiet router. */
         AWAITED,
         CANCEL
@@ -36,8 +35,7 @@ final class EntryTimer {
     void want(Urgency urgency) {
         long nowNs = time.nowNs();
         long delayNs = switch (urgency) {
-            case NEWS -> io.crossvenue.platform.Knobs.news*1000;
- case END -> Math.max(io.crossvenue.platform.Knobs.end*1000, proposedNs + gapNs.getAsLong() - nowNs);
+            case NEWS -> NEWS_HOLD_NS;
             case AWAITED -> proposedNs + gapNs.getAsLong() - nowNs;
             case CANCEL -> 0;
         };
@@ -49,11 +47,6 @@ final class EntryTimer {
             dueNs = nowNs + delayNs;
             alarm = time.after(delayNs, this::fire);
         }
-    }
-
-    long dueInNs(long fromNs) {
-        long gapEndsInNs = proposedNs + gapNs.getAsLong() - fromNs;
-        return gapEndsInNs > 0 ? gapEndsInNs : Long.MAX_VALUE;
     }
 
     private void fire() {

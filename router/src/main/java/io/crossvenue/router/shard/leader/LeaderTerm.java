@@ -102,7 +102,6 @@ public final class LeaderTerm implements LeaderListener, Time {
     /** This replica has won the term, and has applied every entry of earlier ones. */
     public void begin(long won) {
         number = won;
-        loop.restBetweenTurns(this::turnNs);
         leader.begin(won);
         stopAlerting = context.adapterFaults().alertThrough((venue, text) -> execute(() -> alert(venue, text)));
     }
@@ -304,14 +303,6 @@ public final class LeaderTerm implements LeaderListener, Time {
         loop.inSlices(step.getClass(), () -> !over && step.getAsBoolean());
     }
 
-    private long turnNs(long beganNs) {
-        if (!inFlight.isEmpty() || context.load().gapNs() == 0) return context.load().scaled(io.crossvenue.platform.Knobs.flight);
-        long g = io.crossvenue.platform.Knobs.grid*1000;
-        if (g > 0) return g - Math.floorMod(beganNs - g/3, g);
-        long t = context.load().scaled(io.crossvenue.platform.Knobs.lead);
-        return io.crossvenue.platform.Knobs.follow > 0 ? t : Math.min(t, entryTimer.dueInNs(beganNs));
-    }
-
     private void flush() {
         if (leader.inheriting()) {
             flushing = false; // The last turn of inheriting asks again.
@@ -322,8 +313,6 @@ public final class LeaderTerm implements LeaderListener, Time {
             entryTimer.want(EntryTimer.Urgency.CANCEL);
         } else if (awaited) {
             entryTimer.want(EntryTimer.Urgency.AWAITED);
-        } else if (leader.endsAnOrder()) {
-            entryTimer.want(EntryTimer.Urgency.END);
         } else if (leader.hasCommands()) {
             entryTimer.want(EntryTimer.Urgency.NEWS);
         }

@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.router.venues.RelayedOrders;
-import io.crossvenue.router.WireThread;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
@@ -94,11 +92,6 @@ public record RouterContext(
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
             Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName, ReportBacklog backlog) {
-        WireThread wire = WireThread.OF.get(loop);
-        if (wire != null && !wire.loop().equals(loop)) {
-            ReportBacklog unheard = new ReportBacklog(loop::nowNs, () -> false);
-            return listener -> new RelayedOrders(wire.out(), wire.in(), dialer(wire.loop(), shard, venue, logonName, unheard), listener);
-        }
         return listener -> new GuardedOrders(
                 new VenueAccess(
                         venue.address(),

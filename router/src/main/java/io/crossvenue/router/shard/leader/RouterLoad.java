@@ -36,16 +36,11 @@ public final class RouterLoad {
 
     /** From now on the loop naps while the router is busy. */
     public void pace(Loop loop) {
-        loop.restBetweenTurns(began -> gapNs == 0 ? 0 : io.crossvenue.platform.Knobs.grid > 0 ? io.crossvenue.platform.Knobs.grid*1000 - Math.floorMod(began, io.crossvenue.platform.Knobs.grid*1000) : io.crossvenue.platform.Knobs.front*gapNs/2000);
-    }
-    public void paceFeeds(Loop loop) {
-    loop.restBetweenTurns(began -> gapNs == 0 ? 0 : io.crossvenue.platform.Knobs.grid > 0 ? io.crossvenue.platform.Knobs.grid*1000 - Math.floorMod(began, io.crossvenue.platform.Knobs.grid*1000) : io.crossvenue.platform.Knobs.feeds*gapNs/2000);
-    }
-    public long scaled(long us) { return us*gapNs/2000;
+        napping.add(loop);
     }
 
     long gapNs() {
-        return scaled(io.crossvenue.platform.Knobs.gap);
+        return gapNs;
     }
 
     private void sampleLater() {
@@ -55,7 +50,7 @@ public final class RouterLoad {
             // A replay of the log is far faster than any load, and must not be remembered for long.
             perSec += WEIGHT * (Math.min(sample, 2.0 * batching.busyPerSec()) - perSec);
             gapNs = batching.gapNs(perSec);
-            
+            napping.forEach(loop -> loop.napBetweenTurns(batching.napNs(perSec)));
             sampleLater();
         });
     }

@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import io.crossvenue.router.call.RelayedLink;
-import io.crossvenue.router.WireThread;
 import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
@@ -138,12 +136,13 @@ public final class Shard implements StateMachine {
         fronts = new FrontLinks(loop, sliced, this::role, () -> service, reads);
         replica = replication.join(ids.shard(), loop, this);
         deskCatchUp = new DeskCatchUp(context, loop, ids.shard(), new Standing());
-        WireThread wire = WireThread.OF.get(loop);
-check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
+        check = new StateCheck(context, loop, replica, archive, replication.peers(), ledger);
         replication
                 .peers()
                 .serve(
-                        CallEnvelope.service(ids.shard()), wire == null ? loop : wire.loop(), () -> EncodedLink.handler(CallEnvelope.class, wire == null ? fronts.accept() : new RelayedLink<>(wire.out(), wire.in(), fronts.accept())));
+                        CallEnvelope.service(ids.shard()),
+                        loop,
+                        () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
         termStart = new TermStart(
                 context,
                 loop,

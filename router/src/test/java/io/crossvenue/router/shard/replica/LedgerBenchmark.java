@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.replica;
 
-import java.util.SplittableRandom;
 import com.sun.management.ThreadMXBean;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -41,6 +40,7 @@ import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /**
@@ -206,7 +206,8 @@ public final class LedgerBenchmark {
     }
 
     private static OrderKey keyOf(long order) {
-        return new OrderKey("T" + new SplittableRandom(order).nextInt(TRADERS), "C" + order % CONTRACTS, "order-" + order);
+        return new OrderKey(
+                "T" + new SplittableRandom(order).nextInt(TRADERS), "C" + order % CONTRACTS, "order-" + order);
     }
 
     private Command route(long order, long size, boolean resting) {
