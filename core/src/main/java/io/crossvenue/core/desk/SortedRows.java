@@ -16,22 +16,47 @@ import org.jspecify.annotations.Nullable;
  */
 final class SortedRows<V> {
     private static final int BLOCK_ROWS_MAX = 128;
-    private static final int FOUND_MAX = 1 << 14;
 
     /** None is empty. */
     private final List<Block<V>> blocks;
 
     private final int size;
 
-    /**
-     * Rows that were found lately, by their names' hashes. A search reads a dozen names, and each order needs several. Threads
-     * share it without a lock, which is safe because its entries are immutable and any may be lost.
-     */
-    private @Nullable Found<V> @Nullable [] found;
+    /** Every order looks its contract up several times, so a block finds a name by its hash and reads no other. */
+    private static final class Block<V> {
+        private static final int SLOT_BITS = 9;
 
-    private record Found<V>(String name, V row) {}
+        final List<String> names;
+        final List<V> rows;
+        /** Each name's place plus one, with linear probing. */
+        private final byte[] slots = new byte[1 << SLOT_BITS];
 
-    private record Block<V>(List<String> names, List<V> rows) {}
+        Block(List<String> names, List<V> rows) {
+            this.names = new ArrayList<>(names);
+            this.rows = new ArrayList<>(rows);
+            for (int place = 0; place < names.size(); place++) {
+                slots[slotOf(names.get(place))] = (byte) (place + 1);
+            }
+        }
+
+        @Nullable
+        V get(String name) {
+            int place = placeIn(slotOf(name));
+            return place < 0 ? null : rows.get(place);
+        }
+
+        private int slotOf(String name) {
+            int slot = (name.hashCode() * 0x9E3779B9) >>> (Integer.SIZE - SLOT_BITS);
+            while (placeIn(slot) >= 0 && !names.get(placeIn(slot)).equals(name)) {
+                slot = (slot + 1) % slots.length;
+            }
+            return slot;
+        }
+
+        private int placeIn(int slot) {
+            return Byte.toUnsignedInt(slots[slot]) - 1;
+        }
+    }
 
     SortedRows() {
         this(List.of(), 0);
@@ -48,32 +73,7 @@ final class SortedRows<V> {
 
     @Nullable
     V get(String name) {
-        if (blocks.isEmpty()) {
-            return null;
-        }
-        @Nullable Found<V>[] lately = lately();
-        int slot = (name.hashCode() * 0x9E3779B9 >>> Short.SIZE) & (lately.length - 1);
-        Found<V> known = lately[slot];
-        if (known != null && known.name.equals(name)) {
-            return known.row;
-        }
-        Block<V> block = blocks.get(blockOf(name));
-        int place = Collections.binarySearch(block.names, name);
-        if (place < 0) {
-            return null;
-        }
-        lately[slot] = new Found<>(block.names.get(place), block.rows.get(place));
-        return block.rows.get(place);
-    }
-
-    @SuppressWarnings("unchecked")
-    private @Nullable Found<V>[] lately() {
-        @Nullable Found<V>[] table = found;
-        if (table == null) {
-            table = (Found<V>[]) new Found<?>[Math.min(FOUND_MAX, 8 * Integer.highestOneBit(size))];
-            found = table;
-        }
-        return table;
+        return blocks.isEmpty() ? null : blocks.get(blockOf(name)).get(name);
     }
 
     /** A view, which costs nothing until it is read. */
@@ -125,9 +125,7 @@ final class SortedRows<V> {
                 to++;
             }
             next.addAll(old.subList(copied, index));
-            Block<V> edited = edited(old.get(index), names.subList(from, to), edits);
-            newSize += edited.names.size() - old.get(index).names.size();
-            append(next, edited);
+            newSize += appendEdited(next, old.get(index), names.subList(from, to), edits);
             copied = index + 1;
             from = to;
         }
@@ -198,38 +196,32 @@ final class SortedRows<V> {
         }
     }
 
-    private static <V> Block<V> edited(Block<V> old, List<String> names, Map<String, @Nullable V> edits) {
-        Block<V> block = new Block<>(new ArrayList<>(old.names), new ArrayList<>(old.rows));
-        for (String name : names) {
-            int place = Collections.binarySearch(block.names, name);
+    /** A block that grows too large is cut into equal parts. Returns how many rows it gained. */
+    private static <V> int appendEdited(
+            List<Block<V>> blocks, Block<V> old, List<String> edited, Map<String, @Nullable V> edits) {
+        List<String> names = new ArrayList<>(old.names);
+        List<V> rows = new ArrayList<>(old.rows);
+        for (String name : edited) {
+            int place = Collections.binarySearch(names, name);
             V row = edits.get(name);
             if (place >= 0 && row != null) {
-                block.rows.set(place, row);
+                rows.set(place, row);
             } else if (place >= 0) {
-                block.names.remove(place);
-                block.rows.remove(place);
+                names.remove(place);
+                rows.remove(place);
             } else if (row != null) {
-                block.names.add(-place - 1, name);
-                block.rows.add(-place - 1, row);
+                names.add(-place - 1, name);
+                rows.add(-place - 1, row);
             }
         }
-        return block;
-    }
-
-    /** A block that has grown too large is cut into equal parts. */
-    private static <V> void append(List<Block<V>> blocks, Block<V> block) {
-        long rows = block.names.size();
-        long parts = (rows + BLOCK_ROWS_MAX - 1) / BLOCK_ROWS_MAX;
-        if (parts == 1) {
-            blocks.add(block);
-            return;
-        }
+        long count = names.size();
+        long parts = (count + BLOCK_ROWS_MAX - 1) / BLOCK_ROWS_MAX;
         for (long part = 0; part < parts; part++) {
-            int from = (int) (rows * part / parts);
-            int to = (int) (rows * (part + 1) / parts);
-            blocks.add(new Block<>(
-                    new ArrayList<>(block.names.subList(from, to)), new ArrayList<>(block.rows.subList(from, to))));
+            int from = (int) (count * part / parts);
+            int to = (int) (count * (part + 1) / parts);
+            blocks.add(new Block<>(names.subList(from, to), rows.subList(from, to)));
         }
+        return names.size() - old.names.size();
     }
 
     /** The last block that does not begin after the name, or else the first. */
