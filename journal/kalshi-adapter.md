@@ -48,3 +48,6 @@ None of this tests how Kalshi orders a fence against a late order, or how far it
 
 `failover` (seed 460201) and `chaos` (seed 460202) passed the audit with alder and cedar speaking the protocol, each limited to 120 messages a second. The runs had 40 orders a second, 200 contracts and 3,000 book updates a second, all on two cores.
 They left 3 of 2,390 and 13 of 6,554 orders paused for an operator.
+
+Those two runs came before fees and balances were read. `failover` passed again after that, with TLS and two shards (seed 460203).
+The account's stream shows every order to every connection, so a deposed leader that woke from its pause logged 53 warnings about its successor's children. It could commit nothing.
