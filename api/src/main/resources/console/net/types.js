@@ -1,7 +1,7 @@
 // The parts of /v1/openapi.json that the console reads. Dollars and times are strings.
 
 /**
- * @typedef {{workForMs?: number, payForSpeed?: string, postOnly?: boolean, venues?: string[], account?: string}} Options
+ * @typedef {{workForMs?: number, payForSpeed?: string, postOnly?: boolean, reduceOnly?: boolean, venues?: string[], account?: string}} Options
  * @typedef {BasicTerms & Options} Terms
  *
  * @typedef {object} BasicTerms

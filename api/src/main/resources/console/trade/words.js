@@ -124,11 +124,12 @@ export function termsText({ side, size, outcome, contract, limit, timeInForce })
 export const isAnyPrice = (limit) => Number(limit) === 0 || Number(limit) === 1;
 
 /** "" if it has none. @param {import("../net/types.js").Options} options */
-export function optionsText({ workForMs, payForSpeed, postOnly, venues, account }) {
+export function optionsText({ workForMs, payForSpeed, postOnly, reduceOnly, venues, account }) {
   return [
     workForMs !== undefined && (workForMs ? `works for ${exactDuration(workForMs)}` : "one round"),
     payForSpeed && `pays up to ${payForSpeed} for speed`,
     postOnly && "post only",
+    reduceOnly && "reduce only",
     venues && `only ${venues.join(", ")}`,
     account && `account ${account}`,
   ]

@@ -41,7 +41,7 @@ class PositionCommandsTest {
 
         terminal.ok("admin kill trader T0");
         assertThat(terminal.refused("close C0")).contains("kill switch");
-        terminal.ok("close C0 --trader T0");
+        assertThat(terminal.ok("close C0 --trader T0")).contains("reduce only");
         terminal.ok("admin unkill trader T0");
         CLUSTER.restart(leader);
 

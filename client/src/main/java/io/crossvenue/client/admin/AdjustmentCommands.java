@@ -19,7 +19,7 @@ final class AdjustmentCommands {
 
     @Command(
             name = "adjust",
-            description = "Book an opening position, half of a transfer, or a repair. TraderPosition limits count it.")
+            description = "Book an opening position, half of a transfer, or a repair. Position limits count it.")
     static final class Book extends OperatorCommand {
         @Parameters(index = "0", paramLabel = "TRADER", description = "Whose position it is.")
         String trader;

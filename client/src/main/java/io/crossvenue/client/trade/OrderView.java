@@ -36,14 +36,15 @@ public final class OrderView {
                 + (order.has("workForMs") ? ", works for {workForMs} ms" : "")
                 + (order.has("payForSpeed") ? ", pays up to {payForSpeed} for speed" : "")
                 + (order.path("postOnly").asBoolean() ? ", post only" : "")
-                + (order.has("venues") ? ", only on {venues}" : "")
+                + (order.path("reduceOnly").asBoolean() ? ", reduce only" : "")
++ (order.has("venues") ? ", only on {venues}" : "")
                 + (order.has("account") ? ", account {account}" : "")
                 + (order.has("lease") ? ", lease {lease}" : "");
     }
 
     /** A column for each option that any of these orders has. */
     static String optionColumns(JsonNode orders) {
-        return Stream.of("expireAt", "workForMs", "payForSpeed", "postOnly", "venues", "account", "lease")
+        return Stream.of("expireAt", "workForMs", "payForSpeed", "postOnly", "venues", "account", "lease", "reduceOnly")
                 .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
                 .map(option -> " " + option)
                 .collect(Collectors.joining());

@@ -1,5 +1,8 @@
 package io.crossvenue.core.position;
 
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -9,7 +12,12 @@ import java.util.TreeMap;
 
 /** Adds positions up into {@link Valuation}. */
 final class ValuationSum {
-    private final Map<String, Long> byVenue = new TreeMap<>();
+    private static final int USUAL_VENUES = 8;
+
+/** A sum of the whole desk adds to these at random, where a map's nodes would each be a miss of the cache. */
+private final List<String> venues = new ArrayList<>(USUAL_VENUES);
+
+private long[] sizes = new long[USUAL_VENUES];
     private long size;
     private long carried;
     private long cashMicros;
@@ -31,7 +39,7 @@ final class ValuationSum {
         TraderPosition position = held.paidOut(results);
         long cash = 0;
         for (TraderPosition.Part part : position.parts()) {
-            byVenue.merge(part.venue(), part.cost().size(), Long::sum);
+            addOn(part.venue(), part.cost().size());
             cash += part.cashMicros();
             feesMicros += part.feesMicros();
         }
@@ -57,7 +65,7 @@ final class ValuationSum {
 
     /** For figures of different contracts, whose exposures add up. */
     void add(Valuation other) {
-        other.byVenue().forEach((venue, held) -> byVenue.merge(venue, held, Long::sum));
+        other.byVenue().forEach(this::addOn);
         markMicros = positions == 0 ? other.markMicros() : Valuation.NO_MARK;
         size += other.size();
         carried += other.carried();
@@ -75,8 +83,11 @@ final class ValuationSum {
         valued += other.valued();
     }
 
-    /** Nothing may be added afterwards. */
     Valuation figures(String name) {
+Map<String, Long> byVenue = new TreeMap<>();
+for (int place = 0; place < venues.size(); place++) {
+byVenue.put(venues.get(place), sizes[place]);
+}
         return new Valuation(
                 name,
                 size,
@@ -97,7 +108,17 @@ final class ValuationSum {
                 valued);
     }
 
-    private void addProfit(Cost cost, long cash) {
+    private void addOn(String venue, long held) {
+int place = venues.indexOf(venue);
+if (place < 0) {
+place = venues.size();
+venues.add(venue);
+sizes = place < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * place);
+}
+sizes[place] += held;
+}
+
+private void addProfit(Cost cost, long cash) {
         basisMicros += cost.basisMicros();
         realizedMicros += cash + cost.basisMicros();
         if (markMicros != Valuation.NO_MARK) {

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.reads;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
@@ -31,7 +33,11 @@ public final class PositionReads {
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
     private final long retentionMillis;
-    private int sums;
+    
+/** The first is under way. */
+private final Deque<Sum> sums = new ArrayDeque<>();
+
+private record Sum(Caller caller, Call.SumPositions call) {}
 
     public PositionReads(
             Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks, long retentionMillis) {
@@ -94,14 +100,34 @@ public final class PositionReads {
     }
 
     private void sum(Caller caller, Call.SumPositions call) {
-        if (sums == SUMS_MAX) {
+        if (sums.size() == SUMS_MAX) {
             throw new Refusal(
                     RefusalCode.NO_CAPACITY, "too many sums of the desk's positions are under way; try again shortly");
         }
+sums.add(new Sum(caller, call));
+if (sums.size() == 1) {
+sumNext();
+}
+}
+
+/** A sum can take seconds, so none begins for a caller who has gone. */
+private void sumNext() {
+sums.removeIf(waiting -> waiting.caller.gone());
+if (!sums.isEmpty()) {
+try {
+beginSum(sums.element().caller, sums.element().call);
+} catch (Refusal incomplete) {
+sums.remove().caller.refuse(incomplete);
+sumNext();
+}
+}
+}
+
+private void beginSum(Caller caller, Call.SumPositions call) {
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();
-        sums++;
+        
         withMarks(
                 call.contract().isEmpty() ? committed.heldContracts() : List.of(call.contract()),
                 found -> worker.execute(() -> {
@@ -110,8 +136,9 @@ public final class PositionReads {
                             () -> new Notice.PositionsAre(
                                     caller.id(), call.by().sum(view, desk, found), view.retired(), version));
                     loop.execute(() -> {
-                        sums--;
-                        caller.tellLazily(() -> answer);
+                        sums.remove();
+caller.tellLazily(() -> answer);
+sumNext();
                     });
                 }));
     }
