@@ -37,7 +37,7 @@ public final class OrderView {
                 + (order.has("payForSpeed") ? ", pays up to {payForSpeed} for speed" : "")
                 + (order.path("postOnly").asBoolean() ? ", post only" : "")
                 + (order.path("reduceOnly").asBoolean() ? ", reduce only" : "")
-+ (order.has("venues") ? ", only on {venues}" : "")
+                + (order.has("venues") ? ", only on {venues}" : "")
                 + (order.has("account") ? ", account {account}" : "")
                 + (order.has("lease") ? ", lease {lease}" : "");
     }

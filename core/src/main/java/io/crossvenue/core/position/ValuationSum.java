@@ -1,11 +1,11 @@
 package io.crossvenue.core.position;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -14,10 +14,10 @@ import java.util.TreeMap;
 final class ValuationSum {
     private static final int USUAL_VENUES = 8;
 
-/** A sum of the whole desk adds to these at random, where a map's nodes would each be a miss of the cache. */
-private final List<String> venues = new ArrayList<>(USUAL_VENUES);
+    /** A sum of the whole desk adds to these at random, where a map's nodes would each be a miss of the cache. */
+    private final List<String> venues = new ArrayList<>(USUAL_VENUES);
 
-private long[] sizes = new long[USUAL_VENUES];
+    private long[] sizes = new long[USUAL_VENUES];
     private long size;
     private long carried;
     private long cashMicros;
@@ -84,10 +84,10 @@ private long[] sizes = new long[USUAL_VENUES];
     }
 
     Valuation figures(String name) {
-Map<String, Long> byVenue = new TreeMap<>();
-for (int place = 0; place < venues.size(); place++) {
-byVenue.put(venues.get(place), sizes[place]);
-}
+        Map<String, Long> byVenue = new TreeMap<>();
+        for (int place = 0; place < venues.size(); place++) {
+            byVenue.put(venues.get(place), sizes[place]);
+        }
         return new Valuation(
                 name,
                 size,
@@ -109,16 +109,16 @@ byVenue.put(venues.get(place), sizes[place]);
     }
 
     private void addOn(String venue, long held) {
-int place = venues.indexOf(venue);
-if (place < 0) {
-place = venues.size();
-venues.add(venue);
-sizes = place < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * place);
-}
-sizes[place] += held;
-}
+        int place = venues.indexOf(venue);
+        if (place < 0) {
+            place = venues.size();
+            venues.add(venue);
+            sizes = place < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * place);
+        }
+        sizes[place] += held;
+    }
 
-private void addProfit(Cost cost, long cash) {
+    private void addProfit(Cost cost, long cash) {
         basisMicros += cost.basisMicros();
         realizedMicros += cash + cost.basisMicros();
         if (markMicros != Valuation.NO_MARK) {

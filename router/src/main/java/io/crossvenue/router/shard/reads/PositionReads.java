@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.reads;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
@@ -13,7 +11,9 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -33,11 +33,11 @@ public final class PositionReads {
     private final CommittedLedger committed;
     private final ToLongFunction<String> marks;
     private final long retentionMillis;
-    
-/** The first is under way. */
-private final Deque<Sum> sums = new ArrayDeque<>();
 
-private record Sum(Caller caller, Call.SumPositions call) {}
+    /** The first is under way. */
+    private final Deque<Sum> sums = new ArrayDeque<>();
+
+    private record Sum(Caller caller, Call.SumPositions call) {}
 
     public PositionReads(
             Loop loop, Executor worker, CommittedLedger committed, ToLongFunction<String> marks, long retentionMillis) {
@@ -104,30 +104,30 @@ private record Sum(Caller caller, Call.SumPositions call) {}
             throw new Refusal(
                     RefusalCode.NO_CAPACITY, "too many sums of the desk's positions are under way; try again shortly");
         }
-sums.add(new Sum(caller, call));
-if (sums.size() == 1) {
-sumNext();
-}
-}
+        sums.add(new Sum(caller, call));
+        if (sums.size() == 1) {
+            sumNext();
+        }
+    }
 
-/** A sum can take seconds, so none begins for a caller who has gone. */
-private void sumNext() {
-sums.removeIf(waiting -> waiting.caller.gone());
-if (!sums.isEmpty()) {
-try {
-beginSum(sums.element().caller, sums.element().call);
-} catch (Refusal incomplete) {
-sums.remove().caller.refuse(incomplete);
-sumNext();
-}
-}
-}
+    /** A sum can take seconds, so none begins for a caller who has gone. */
+    private void sumNext() {
+        sums.removeIf(waiting -> waiting.caller.gone());
+        if (!sums.isEmpty()) {
+            try {
+                beginSum(sums.element().caller, sums.element().call);
+            } catch (Refusal incomplete) {
+                sums.remove().caller.refuse(incomplete);
+                sumNext();
+            }
+        }
+    }
 
-private void beginSum(Caller caller, Call.SumPositions call) {
+    private void beginSum(Caller caller, Call.SumPositions call) {
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();
-        
+
         withMarks(
                 call.contract().isEmpty() ? committed.heldContracts() : List.of(call.contract()),
                 found -> worker.execute(() -> {
@@ -137,8 +137,8 @@ private void beginSum(Caller caller, Call.SumPositions call) {
                                     caller.id(), call.by().sum(view, desk, found), view.retired(), version));
                     loop.execute(() -> {
                         sums.remove();
-caller.tellLazily(() -> answer);
-sumNext();
+                        caller.tellLazily(() -> answer);
+                        sumNext();
                     });
                 }));
     }

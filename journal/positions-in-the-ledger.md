@@ -1,0 +1,40 @@
+# Positions are kept in the ledger
+
+**The problem.** The router could not say what a trader held or had made. It kept one net size for each trader and contract, in the archive, with no venue and no cost.
+A position that read as flat was +4,943 on three venues and −4,943 on two.
+
+| Option | For | Against |
+|---|---|---|
+| More counters in the archive | They cost no memory. | A moving average depends on the order of fills, and the archive sees orders only as they finish. Every closing child would wait for a read of the disk. An answer would join the disk and the ledger, and need one cursor for both. |
+| **Rows in the ledger** | The log gives one order of booking. A close, a limit and a cursor read one state, and a retired contract's rows simply go. | They cost memory, and make snapshots larger. |
+
+Only the second was built. A row is an array of bytes in its trader's sorted arrays, which are copied at their first change after a reader has seen them.
+Payouts are not stored in the rows, because a result can be corrected or withdrawn. They are applied at each read, and for good when the contract retires.
+
+The archive's net sizes are now read only once, to carry an upgraded desk's positions over. They are still written, and need not be.
+
+## What it costs
+
+`PositionsBenchmark` has 5,000 traders among 30,000 contracts, with three trades in each position. These are medians of five, in milliseconds of one thread's CPU, on a crowded machine.
+
+| | Thread | Empty | A million positions |
+|---|---|--:|--:|
+| One trader's positions | API | 0.07 | 1.3, for 200 |
+| Freezing all, for a sum or a snapshot | Shard | 0.02 | 3.5 |
+| Copying all, for a new leader | Shard | 0.02 | 10 |
+| The sum of one contract | Worker | 0.03 | 11 |
+| The sum by trader | Worker | 0.02 | 890 |
+| The sums by contract, event and venue | Worker | 0.02 | 1,700 to 1,900 |
+| Writing them to a snapshot of 62 MB | Worker | 0.1 | 130 |
+| Reading them from it | Shard | 0.1 | 1,700 |
+
+A million take 94 MB of heap. A leader's two ledgers share only the rows that have not changed in its term.
+
+The sums were the worst reads. Each kept its venues' sizes in a `TreeMap`. With arrays, in two alternating pairs of runs, the sum by contract fell from 1,550 and 1,950 ms to 1,090 and 1,160, and that by venue from 1,810 and 2,410 to 1,200 and 1,530.
+The sum by trader rose from 590 and 780 to 770 and 880. Running totals for each contract would make three of the sums quick, at a cost to every fill, and have not been tried.
+
+On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no positions and 2.4 ms with 200. The shard's thread spent 0.12 and 0.64 ms on it. The effect on a busy shard has not been measured.
+
+## The audit
+
+Every run ends by reading each trader's positions, and the audit compares them with the venues' records. A ledger that was altered to drop corrections failed 6 of 20 campaign seeds.
