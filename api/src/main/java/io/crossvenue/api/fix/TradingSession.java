@@ -193,6 +193,9 @@ final class TradingSession implements Front.StreamListener {
         } catch (Refusal impossibleName) {
             refuse(request, impossibleName);
         }
+        if (!readingPaused && requests.unfinishedCancels() >= CANCELS_MAX) {
+            pauseInputWhileBusy();
+        }
     }
 
     /** It waits for no earlier request, since its date keeps out the orders that are still on their way. */
@@ -225,7 +228,7 @@ final class TradingSession implements Front.StreamListener {
     private boolean hasRoomFor(ApplicationRequest request) {
         int unfinished = requests.unfinished();
         if (request instanceof ApplicationRequest.Cancel) {
-            return request.origin().replayed() || requests.unfinishedCancels() < CANCELS_MAX;
+            return true;
         } else if (unfinished < (request.origin().resent() ? REPLAYED_MAX : REQUESTS_MAX)) {
             return true;
         }
@@ -238,7 +241,7 @@ final class TradingSession implements Front.StreamListener {
                 && sessionContext.front().lacksShard0();
     }
 
-    /** A replayed cancel is never refused for want of room, so a replay waits while the session is full of cancels. */
+    /** A cancel is never refused for want of room, so the input waits while the session is full of cancels. */
     private void pauseInputWhileBusy() {
         boolean busy = requests.unfinishedCancels() >= CANCELS_MAX
                 || sessionContext.sink().crowded();

@@ -275,9 +275,8 @@ class RefusedNameTest extends OneOrderFixture {
         assertThat(alice.heard(35, 37)).containsExactly("35=j", "35=8 37=K001");
     }
 
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aCancelThatIsRefusedAsOneTooManyIsNotCalledUnknown(boolean inALaterSession) {
+    @Test
+    void aCancelThatFindsItsSessionFullWaitsAndIsThenCarriedOut() {
         enterAndReplace();
         cluster.answers.shut();
         for (int n = 0; n < TradingSession.CANCELS_MAX; n++) {
@@ -285,11 +284,11 @@ class RefusedNameTest extends OneOrderFixture {
         }
         alice.send("F", "11=c|41=a|55=RAIN|54=1");
         bench.pass(1);
-        assertThat(alice.heard(35, 379, 380)).containsExactly("35=j 379=c 380=4");
+        assertThat(alice.heard(35)).isEmpty();
         cluster.answers.open();
         bench.pass(2);
 
-        assertMustNameItsOrder(inALaterSession ? bench.logOn("alice") : alice, "c");
+        assertThat(alice.heard(35, 11, 150)).contains("35=8 11=c 150=4").noneMatch(heard -> heard.startsWith("35=j"));
     }
 
     @Test
