@@ -8,7 +8,11 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.PendingAnswer;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.AttributeKey;
 import io.netty.util.NetUtil;
 import io.vertx.core.http.HttpServerRequest;
@@ -107,11 +111,16 @@ final class ConnectionWatch implements RequestFeed.Listener {
 
     /** Only the gate admits a connection, so its first request with a key goes that way. */
     @Override
-    public @Nullable Runnable quickly(PlainRequests.Submit submit) {
-        Trader trader = giveBack != null && BearerKey.holdsKey(submit.authorization())
-                ? submits.traderWith(keyHash(submit.authorization()))
+    public @Nullable Runnable quickly(HttpRequest head, ByteBuf body) {
+        String header = giveBack != null && QuickSubmits.isPlainSubmit(head)
+                ? head.headers().get(HttpHeaderNames.AUTHORIZATION)
                 : null;
-        return trader == null ? null : () -> submits.serve(this, trader, keyHash, submit, feed::answer);
+        Trader trader = header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
+        if (trader == null) {
+            return null;
+        }
+        byte[] json = ByteBufUtil.getBytes(body);
+        return () -> submits.serve(this, trader, keyHash, head.headers(), json, feed::answer);
     }
 
     /** Of the request whose last byte has just been passed on. */

@@ -6,12 +6,19 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.router.call.Timing;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.vertx.core.net.HostAndPort;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers one API thread's {@link PlainRequests plain} submits without Vert.x. Those are most requests, and nearly all of
+ * Answers one API thread's plain submits without Vert.x. Those are most requests, and nearly all of
  * a flood. It takes only what the {@link RequestGate} would let straight through, and leaves every other case to that.
  */
 final class QuickSubmits {
@@ -32,6 +39,19 @@ final class QuickSubmits {
         times = new RequestTimes(metrics, OrderCalls.SUBMIT);
     }
 
+    /** Whether it is a submit with no header on which Vert.x or the routes would act. */
+    static boolean isPlainSubmit(HttpRequest head) {
+        HttpHeaders headers = head.headers();
+        return head.method().equals(HttpMethod.POST)
+                && head.uri().equals(Routes.ORDERS)
+                && head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+                && HttpUtil.isKeepAlive(head)
+                && !headers.contains(HttpHeaderNames.ORIGIN)
+                && !headers.contains(HttpHeaderNames.EXPECT)
+                && headers.contains(HttpHeaderNames.HOST)
+                && HostAndPort.parseAuthority(headers.get(HttpHeaderNames.HOST), -1) != null;
+    }
+
     /** Whose key this is; null if its request must go through the gate. */
     @Nullable
     Trader traderWith(String keyHash) {
@@ -44,7 +64,8 @@ final class QuickSubmits {
             ConnectionWatch watch,
             Trader trader,
             String keyHash,
-            PlainRequests.Submit submit,
+            HttpHeaders headers,
+            byte[] body,
             Consumer<HttpAnswer> send) {
         long startNs = apiThread.loop().nowNs();
         Desk desk = apiThread.front().desk();
@@ -53,9 +74,9 @@ final class QuickSubmits {
         Runnable place = () -> {};
         CompletableFuture<HttpAnswer> answer;
         try {
-            Timing timing = TimingHeaders.decided(submit.decided(), watch.timing());
+            Timing timing = TimingHeaders.read(headers::getAll, watch.timing());
             place = requests.take(trader.name());
-            answer = orders.submit(trader, submit.body(), timing, workers);
+            answer = orders.submit(trader, body, timing, workers);
         } catch (RuntimeException failure) {
             answer = Problem.of(failure).answer().now();
         }
@@ -66,8 +87,7 @@ final class QuickSubmits {
             giveBack.run();
             watch.answered();
             send.accept(sent);
-            new AuditedRequest("POST", "/v1/orders", submit.body(), sent)
-                    .record(apiThread, startNs, desk, keyHash, watch);
+            new AuditedRequest("POST", "/v1/orders", body, sent).record(apiThread, startNs, desk, keyHash, watch);
             times.record(sent.status(), apiThread.loop().nowNs() - startNs);
             if (--unanswered == 0 && stopping) {
                 drained.complete(true);

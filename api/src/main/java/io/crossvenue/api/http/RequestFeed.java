@@ -64,7 +64,6 @@ final class RequestFeed {
     private final UnreadInput input;
     private final HeldClient held;
     private final Listener listener;
-    private final PlainRequests plain = new PlainRequests();
     private final Bytes bytes = new Bytes();
     private final Messages messages = new Messages();
     private final List<ChannelHandler> handlers = List.of(new Resets(), bytes, messages);
@@ -85,10 +84,6 @@ final class RequestFeed {
 
     private boolean stuck;
     private boolean feeding;
-
-    /** Whether the decoder or Vert.x has been given anything since it last heard that a read had ended. */
-    private boolean decoderFed;
-
     private boolean farewell;
     private boolean reset;
     private boolean halfClosed;
@@ -109,9 +104,9 @@ final class RequestFeed {
         /** No answer will reach the client any more. */
         void gone();
 
-        /** What serves this submit in place of Vert.x, and then calls {@link #answer}; null if it must be decoded after all. */
+        /** What serves this whole request in place of Vert.x, and then calls {@link #answer}; null if Vert.x must have it. */
         @Nullable
-        Runnable quickly(PlainRequests.Submit submit);
+        Runnable quickly(HttpRequest head, ByteBuf body);
     }
 
     /** In place of a message: the request that is being read has waited for the router. */
@@ -221,10 +216,7 @@ final class RequestFeed {
         feeding = true;
         try {
             while (channel.isOpen() && (inBody || !(answering || (leavingBytes >= 0 && !gone))) && step(decoder)) {}
-            if (decoderFed) {
-                decoderFed = false;
-                decoder.fireChannelReadComplete();
-            }
+            decoder.fireChannelReadComplete();
         } finally {
             feeding = false;
         }
@@ -241,21 +233,10 @@ final class RequestFeed {
             pass(next);
             return true;
         }
-        ByteBuf read = input.peekWholeRead();
-        PlainRequests.Submit submit = read == null ? null : plain.next(read);
-        Runnable quick = submit == null || gone ? null : listener.quickly(submit);
-        UnreadInput.Slice slice = quick == null ? input.next() : input.next(Integer.MAX_VALUE);
+        UnreadInput.Slice slice = input.next();
         if (slice == null) {
             return false;
-        } else if (quick != null) {
-            slice.bytes().release();
-            began(slice.span());
-            passed = slice.end();
-            answering = true;
-            quick.run();
-            return true;
         }
-        decoderFed = true;
         decoding = slice.span();
         slice.bytes().forEachByte(each -> {
             undecodedLines += each == '\n' ? 1 : 0;
@@ -274,28 +255,46 @@ final class RequestFeed {
         return true;
     }
 
-    private void began(ReadClock.Span request) {
-        held.began(request.earliestNs());
+    private void pass(Decoded next) {
+        if (!inBody) {
+            held.began(next.span.earliestNs());
+        }
         // A client sends nothing until the router has done its part of the handshake.
         if (first && channel.pipeline().get(SslHandler.class) != null) {
             line.heldSinceOpening().ifPresent(held::waited);
         }
         first = false;
-    }
-
-    private void pass(Decoded next) {
-        if (!inBody) {
-            began(next.span);
-        }
         if (next.message.equals(HELD)) {
             held.waited(next.span.earliestNs());
+            return;
+        } else if (next.message instanceof HttpRequest head && servedQuickly(head)) {
             return;
         }
         passed = next.span;
         answering |= next.message instanceof HttpRequest;
         inBody = !(next.message instanceof LastHttpContent);
-        decoderFed = true;
         Objects.requireNonNull(messages.context).fireChannelRead(next.message);
+    }
+
+    /** Only a request whose whole body has been decoded with its head can go that way. */
+    private boolean servedQuickly(HttpRequest head) {
+        Decoded rest = decoded.peekFirst();
+        Runnable quick = rest != null
+                        && !gone
+                        && rest.message instanceof LastHttpContent body
+                        && head.decoderResult().isSuccess()
+                        && body.decoderResult().isSuccess()
+                ? listener.quickly(head, body.content())
+                : null;
+        if (quick == null) {
+            return false;
+        }
+        Decoded last = decoded.removeFirst();
+        ReferenceCountUtil.release(last.message);
+        passed = last.span;
+        answering = true;
+        quick.run();
+        return true;
     }
 
     private void refuseHeaders(ReadClock.Span span) {

@@ -235,7 +235,7 @@ final class RequestGate implements Handler<RoutingContext> {
                 requireClient();
                 if (!isRead()) {
                     requireNoQuery();
-                    timing = TimingHeaders.read(request, watch.timing());
+                    timing = TimingHeaders.read(request.headers()::getAll, watch.timing());
                 }
                 // Again, since the key may have been revoked while a slow body arrived.
                 Trader trader = authorize();

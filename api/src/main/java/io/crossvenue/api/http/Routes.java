@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** The API's table of contents, built once for each API thread. */
 final class Routes {
-    private static final String ORDERS = "/v1/orders";
+    static final String ORDERS = "/v1/orders";
     /** Vert.x would drop such a part, so a revocation of one key with an empty id would revoke all. */
     private static final Pattern HOLLOW_PATH = Pattern.compile("(?i)/+v1(/.*)?/(\\.|%2e){0,2}(/.*)?");
 

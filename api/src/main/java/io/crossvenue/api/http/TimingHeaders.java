@@ -4,9 +4,9 @@ import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.router.call.Timing;
-import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The headers by which a client says when its user decided on a change, and what they were looking at. */
@@ -21,19 +21,15 @@ public final class TimingHeaders {
     private TimingHeaders() {}
 
     /** Throws a {@link Refusal} if a header is malformed. */
-    static Timing read(HttpServerRequest request, Timing arrived) {
-        String decided = single(request, DECIDED);
-        String seen = single(request, SEEN);
-        Timing timing = decided(decided, arrived);
+    static Timing read(Function<String, List<String>> headers, Timing arrived) {
+        String decided = single(headers, DECIDED);
+        String seen = single(headers, SEEN);
+        Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
         if (seen == null) {
             return timing;
         }
         Refusal.require(seen.matches("[1-9][0-9]{0,8}"), SEEN + " must be a number from a " + REVISION + " header");
         return timing.seeing(Integer.parseInt(seen));
-    }
-
-    static Timing decided(@Nullable String header, Timing arrived) {
-        return header == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, header));
     }
 
     static void tell(HttpServerResponse response, Desk desk) {
@@ -42,11 +38,11 @@ public final class TimingHeaders {
         }
     }
 
-    private static @Nullable String single(HttpServerRequest request, String name) {
-        if (!request.headers().contains(name)) {
+    private static @Nullable String single(Function<String, List<String>> headers, String name) {
+        List<String> values = headers.apply(name);
+        if (values.isEmpty()) {
             return null;
         }
-        List<String> values = request.headers().getAll(name);
         Refusal.require(values.size() == 1, name + " is given more than once");
         return values.get(0);
     }

@@ -68,7 +68,6 @@ final class UnreadInput {
         final ReadClock.Span span;
         ReadClock.Span end;
         boolean endsHeldBurst;
-        boolean begun;
         /** Empty if it is not charged. */
         String chargedTo = "";
 
@@ -128,25 +127,13 @@ final class UnreadInput {
         burstBytes = 0;
     }
 
-    /** The bytes of the next read; null if there is none, or some of it has been taken. */
-    @Nullable
-    ByteBuf peekWholeRead() {
-        Chunk first = chunks.peekFirst();
-        return first == null || first.begun ? null : first.bytes;
-    }
-
     @Nullable
     Slice next() {
-        return next(owner.get().isEmpty() ? KEYLESS_SLICE_BYTES : SLICE_BYTES);
-    }
-
-    @Nullable
-    Slice next(int most) {
         Chunk first = chunks.peekFirst();
         if (first == null) {
             return null;
         }
-        first.begun = true;
+        int most = owner.get().isEmpty() ? KEYLESS_SLICE_BYTES : SLICE_BYTES;
         ByteBuf slice = first.bytes.readRetainedSlice(Math.min(most, first.bytes.readableBytes()));
         if (first.bytes.isReadable()) {
             return new Slice(slice, first.span, first.span, false);
