@@ -111,12 +111,12 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
         return replicasOf(shard).contains(router) ? without(replicasOf(shard), router) : List.of();
     }
 
-    /** The routers with a higher number that share a shard with this one. */
-    public List<Integer> partnersAbove(int router) {
+    /** The routers that share a shard with this one. */
+    public List<Integer> partnersOf(int router) {
         return IntStream.range(0, shards.size())
                 .mapToObj(shard -> peersOf(shard, router))
                 .flatMap(List::stream)
-                .filter(other -> other > router)
+                
                 .distinct()
                 .toList();
     }

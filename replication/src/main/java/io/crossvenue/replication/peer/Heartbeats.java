@@ -51,7 +51,7 @@ public final class Heartbeats {
         if (membership.replicas() > 1) {
             peers.serve(SERVICE, loop, End::new);
             loop.execute(() -> {
-                peers.keepLinked(placement -> placement.partnersAbove(self), SERVICE, loop, router -> new End());
+                peers.keepLinked(placement -> placement.partnersOf(self).stream().filter(router -> router > self).toList(), SERVICE, loop, router -> new End());
                 beat();
             });
         }
