@@ -469,13 +469,14 @@ final class ShardReplica implements Replica, AutoCloseable {
     private void join(LogBatch installed, long serial) {
         declaredLoss = recovery == null ? 0 : recovery.declaredLoss();
         if (recovery != null) {
-            Heir.renounce(witness);
             bequests.beginLife();
         }
         bequests.offerAsVoter(this::tellState);
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         log.onSyncTimed(syncTimes);
+// Until the witness exists the replica has promised nothing, so after a restart it may inherit again.
+log.whenDurable(() -> Heir.renounce(witness));
         raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {
