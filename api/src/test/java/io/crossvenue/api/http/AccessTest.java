@@ -156,6 +156,8 @@ class AccessTest {
 
     @Test
     void theRescueKeyTurnsASwitchOnButNeverOff() throws IOException {
+server.front.ready = false;
+
         assertThat(server.call("PUT", "/v1/admin/kills", TestServer.RESCUE_KEY, "{\"scope\":\"desk\",\"on\":true}")
                         .statusCode())
                 .isEqualTo(200);
