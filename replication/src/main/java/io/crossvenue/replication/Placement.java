@@ -116,7 +116,6 @@ public record Placement(Lineage lineage, List<Member> routers, List<ShardPlaceme
         return IntStream.range(0, shards.size())
                 .mapToObj(shard -> peersOf(shard, router))
                 .flatMap(List::stream)
-                
                 .distinct()
                 .toList();
     }

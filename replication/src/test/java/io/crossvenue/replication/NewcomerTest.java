@@ -60,21 +60,22 @@ class NewcomerTest {
     }
 
     /** One of these moments falls between its joining and the first write of its witness. */
-@Test
-void aNewcomerMayRestartAtAnyMomentOfItsInheritance() {
-for (int afterMicros = 0; afterMicros < 9_000; afterMicros += 100) {
-cluster = running(1);
-step(MOVED);
-cluster.world.runFor(Duration.ofNanos(afterMicros * 1_000L));
+    @Test
+    void aNewcomerMayRestartAtAnyMomentOfItsInheritance() {
+        for (int afterMicros = 0; afterMicros < 9_000; afterMicros += 100) {
+            cluster = running(1);
+            step(MOVED);
+            cluster.world.runFor(Duration.ofNanos(afterMicros * 1_000L));
 
-cluster.host(3).kill();
-cluster.machine(0).powerOff();
-cluster.start(3);
+            cluster.host(3).kill();
+            cluster.machine(0).powerOff();
+            cluster.start(3);
 
-cluster.commit(5);
-} }
+            cluster.commit(5);
+        }
+    }
 
-@Test
+    @Test
     void aLeaverThatRestartsDoesNotGiveItsLifeTwice() {
         cluster.host(1).pause();
         step(MOVED);

@@ -152,8 +152,9 @@ final class RequestGate implements Handler<RoutingContext> {
                 throw new Problem(
                         RefusalCode.NO_LEADER,
                         "this router has not reached a leader yet, so it cannot check keys; GET /v1/status says what it waits for");
-            } else if (trader == null && usesRescueKey()) { return rescuer();
-} else if (trader == null
+            } else if (trader == null && usesRescueKey()) {
+                return rescuer();
+            } else if (trader == null
                     && !desk.revoked(keyHash)
                     && !apiThread.front().ready()) {
                 throw new Problem(RefusalCode.UNAVAILABLE, KEY_NOT_HEARD_OF);

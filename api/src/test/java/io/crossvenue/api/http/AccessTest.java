@@ -156,7 +156,7 @@ class AccessTest {
 
     @Test
     void theRescueKeyTurnsASwitchOnButNeverOff() throws IOException {
-server.front.ready = false;
+        server.front.ready = false;
 
         assertThat(server.call("PUT", "/v1/admin/kills", TestServer.RESCUE_KEY, "{\"scope\":\"desk\",\"on\":true}")
                         .statusCode())

@@ -63,6 +63,9 @@ record ScenarioConfigs(
                     folder.dataDir(id),
                     "added",
                     id >= scenario.cluster().founders())));
+            if (scenario.cluster().zones() > 0) {
+                routers.get(id).put("zone", scenario.cluster().zoneOf(id));
+            }
         }
         List<VenueConfig> venues = new ArrayList<>();
         for (String name : scenario.venueNames()) {

@@ -154,7 +154,8 @@ final class RareFaults {
 
     private void rebootBesideACrash() {
         SimRouter away = anyRouter();
-        SimRouter rebooted = anyRouter();
+        int count = cluster.routers.size();
+        SimRouter rebooted = cluster.routers.get((cluster.routers.indexOf(away) + 1) % count);
         long forNs = withinNs(6_000);
         tell(
                 Upheaval.REBOOT_BESIDE_A_CRASH,

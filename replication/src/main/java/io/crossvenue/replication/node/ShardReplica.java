@@ -475,8 +475,8 @@ final class ShardReplica implements Replica, AutoCloseable {
         recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         log.onSyncTimed(syncTimes);
-// Until the witness exists the replica has promised nothing, so after a restart it may inherit again.
-log.whenDurable(() -> Heir.renounce(witness));
+        // Until the witness exists the replica has promised nothing, so after a restart it may inherit again.
+        log.whenDurable(() -> Heir.renounce(witness));
         raft = new RaftReplica(
                 group, port, folder, diskWorker, log, installed, machine, new PreferredLeader(group, cold));
         raft.start(installed.commitIndex(), () -> {

@@ -51,7 +51,13 @@ public final class Heartbeats {
         if (membership.replicas() > 1) {
             peers.serve(SERVICE, loop, End::new);
             loop.execute(() -> {
-                peers.keepLinked(placement -> placement.partnersOf(self).stream().filter(router -> router > self).toList(), SERVICE, loop, router -> new End());
+                peers.keepLinked(
+                        placement -> placement.partnersOf(self).stream()
+                                .filter(router -> router > self)
+                                .toList(),
+                        SERVICE,
+                        loop,
+                        router -> new End());
                 beat();
             });
         }

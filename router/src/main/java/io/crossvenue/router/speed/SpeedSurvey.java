@@ -34,9 +34,9 @@ public final class SpeedSurvey {
     private static final long RETRANSMITTED_NS = 100 * Time.MILLIS;
 
     /** A busy router may never finish its rehearsal, and must not leave the lead with a slow one for that. */
-private static final long COLD_MAX_NS = 20 * SECOND_NS;
+    private static final long COLD_MAX_NS = 20 * SECOND_NS;
 
-private static final long OPERATORS_WORD_LASTS_NS = 300 * SECOND_NS;
+    private static final long OPERATORS_WORD_LASTS_NS = 300 * SECOND_NS;
 
     private final Loop loop;
     private final int self;
@@ -45,8 +45,8 @@ private static final long OPERATORS_WORD_LASTS_NS = 300 * SECOND_NS;
     private final List<Consumer<Map<Integer, SpeedMessage.Figures>>> listeners = new CopyOnWriteArrayList<>();
     private LongSupplier syncNs = () -> 0;
     private SpeedMessage.@Nullable Figures ownFigures;
-private long startedNs;
-private volatile boolean cold;
+    private long startedNs;
+    private volatile boolean cold;
     private SpeedMessage.Stance ordered = SpeedMessage.Stance.WILLING;
     private long orderedAtNs;
     private long dueNs;
@@ -59,14 +59,14 @@ private volatile boolean cold;
     }
 
     /**
-* Call it on the loop. Each router pings on a link of its own. On a shared one the other's ping would follow a lost
-* packet, and TCP would repair the loss too quickly for it to show.
-*/
+     * Call it on the loop. Each router pings on a link of its own. On a shared one the other's ping would follow a lost
+     * packet, and TCP would repair the loss too quickly for it to show.
+     */
     public void link(Peers peers, LongSupplier syncSinceLastAskedNs) {
         syncNs = syncSinceLastAskedNs;
         dueNs = loop.nowNs();
         secondBeganNs = dueNs;
-startedNs = dueNs;
+        startedNs = dueNs;
         peers.serve(SERVICE, loop, Responder::new);
         peers.keepLinked(now -> now.partnersOf(self), SERVICE, loop, router -> new End());
         tick();
@@ -122,8 +122,11 @@ startedNs = dueNs;
             end.beginSecond();
         });
         boolean obeys = ordered != SpeedMessage.Stance.WILLING && loop.nowNs() - orderedAtNs < OPERATORS_WORD_LASTS_NS;
-        SpeedMessage.Stance stance =
-                obeys ? ordered : cold && loop.nowNs() - startedNs < COLD_MAX_NS ? SpeedMessage.Stance.DECLINING : SpeedMessage.Stance.WILLING;
+        SpeedMessage.Stance stance = obeys
+                ? ordered
+                : cold && loop.nowNs() - startedNs < COLD_MAX_NS
+                        ? SpeedMessage.Stance.DECLINING
+                        : SpeedMessage.Stance.WILLING;
         SpeedMessage.Figures own = new SpeedMessage.Figures(roundTripsNs, syncNs.getAsLong(), feeds.take(), stance);
         all.put(self, own);
         ownFigures = own;
@@ -131,23 +134,31 @@ startedNs = dueNs;
     }
 
     /** Answers pings. Each second's figures go with the next answer. */
-private final class Responder extends Inbox<SpeedMessage> {
-private long toldOfNs;
+    private final class Responder extends Inbox<SpeedMessage> {
+        private long toldOfNs;
 
-Responder() { super(SpeedMessage.class); }
+        Responder() {
+            super(SpeedMessage.class);
+        }
 
-@Override protected void linked(Link link) {}
+        @Override
+        protected void linked(Link link) {}
 
-@Override protected void received(Link link, SpeedMessage ping) {
-link.send(Codec.encode(new SpeedMessage.Pong(loop.nowNs(), stalledByNowNs())));
-if (ownFigures != null && toldOfNs != secondBeganNs) { toldOfNs = secondBeganNs; link.send(Codec.encode(ownFigures)); }
-link.flush();
-}
+        @Override
+        protected void received(Link link, SpeedMessage ping) {
+            link.send(Codec.encode(new SpeedMessage.Pong(loop.nowNs(), stalledByNowNs())));
+            if (ownFigures != null && toldOfNs != secondBeganNs) {
+                toldOfNs = secondBeganNs;
+                link.send(Codec.encode(ownFigures));
+            }
+            link.flush();
+        }
 
-@Override protected void unlinked(Link link) {}
-}
+        @Override
+        protected void unlinked(Link link) {}
+    }
 
-private final class End extends Inbox<SpeedMessage> {
+    private final class End extends Inbox<SpeedMessage> {
         private @Nullable Link link;
         private SpeedMessage.@Nullable Figures figures;
         private boolean waiting;
