@@ -39,6 +39,8 @@ final class SideQueue {
 
     private record BookLevel(Book book, int price) {}
 
+    private record Held(BookLevel at, long size) {}
+
     /**
      * A level with size that an order might take.
      *
@@ -48,7 +50,7 @@ final class SideQueue {
 
     private static final class Waiter {
         final Order order;
-        final List<BookLevel> held = new ArrayList<>(2);
+        final List<Held> held = new ArrayList<>(2);
         /** Only size that costs less than this, net of fees, is of use to the order. */
         long costToBeat;
         /** Its last plan saw these and left them, so they are no reason to plan it again. */
@@ -61,10 +63,12 @@ final class SideQueue {
         }
     }
 
-    /** What each order holds of one level. */
+    /** What each order holds of one level, leaving out those that have been displaced. */
     private static final class Holders {
         final NavigableMap<Long, Long> sizes = new TreeMap<>();
         long total;
+        /** It includes the displaced orders, whose claims stand until they are next planned. */
+        long claimed;
 
         void remove(long order) {
             total -= Objects.requireNonNullElse(sizes.remove(order), 0L);
@@ -92,7 +96,8 @@ final class SideQueue {
                     Holders those = holders.computeIfAbsent(at, first -> new Holders());
                     those.sizes.merge(order.number(), level.size(), Long::sum);
                     those.total += level.size();
-                    waiter.held.add(at);
+                    those.claimed += level.size();
+waiter.held.add(new Held(at, level.size()));
                     // A leg for which colleagues are leaving is not given up for a cheaper one.
                     if (wait.reason() != PlanStep.Reason.COLLEAGUES_LEAVING) {
                         dearest = Math.max(dearest, netCost(at.book, at.price));
@@ -113,10 +118,11 @@ final class SideQueue {
     boolean leave(long order) {
         Waiter waiter = Objects.requireNonNull(waiters.remove(order));
         unindex(waiter);
-        for (BookLevel at : waiter.held) {
-            holders.computeIfPresent(at, (same, those) -> {
+        for (Held held : waiter.held) {
+            holders.computeIfPresent(held.at, (same, those) -> {
                 those.remove(order);
-                return those.sizes.isEmpty() ? null : those;
+                those.claimed -= held.size;
+                return those.claimed == 0 ? null : those;
             });
         }
         return waiter.displaced;
@@ -159,9 +165,8 @@ final class SideQueue {
 
     /** When a level no longer has all that is held of it, its newest holders can use anything within their limits again. */
     private void noteDisplaced() {
-        holders.entrySet().removeIf(entry -> {
-            Holders those = entry.getValue();
-            long left = leftFor(those, entry.getKey());
+        holders.forEach((at, those) -> {
+            long left = those.total == 0 ? 0 : leftFor(those, at);
             while (those.total > left) {
                 Waiter newest = Objects.requireNonNull(waiters.get(those.sizes.lastKey()));
                 those.remove(newest.order.number());
@@ -169,7 +174,6 @@ final class SideQueue {
                 unindex(newest);
                 index(newest, pastLimit(newest.order));
             }
-            return those.sizes.isEmpty();
         });
     }
 
@@ -178,7 +182,7 @@ final class SideQueue {
             return 0;
         }
         long shown = at.book.side(side.opposite()).sizeAt(at.price);
-        return Math.min(shown, ours(at.book).freeSize(side, at.price, shown + those.total));
+        return Math.min(shown, ours(at.book).freeSize(side, at.price, shown + those.claimed));
     }
 
     /** The levels with free size that costs less than this, on the venues that can take a child. */
