@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.liquidity;
 
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
@@ -30,31 +31,32 @@ public final class RestingSizes {
     /** By contract and number, the open standing orders that a standby has not indexed. */
     private final Map<String, Map<Long, Order>> moving = new HashMap<>();
 
-    /** By id, the resting children in the indexes that their venues have yet to acknowledge. */
-    private final Map<String, Pending> pending = new LinkedHashMap<>();
+    /** By listing and id, the resting children in the indexes that their venues have yet to acknowledge. */
+    private final Map<Listing, Map<String, Pending>> pending = new HashMap<>();
 
-    private final Deque<Change> joined = new ArrayDeque<>();
-    private final Deque<Change> ended = new ArrayDeque<>();
+    /** The recent changes, oldest first. */
+    private final Deque<Change> changes = new ArrayDeque<>();
+    /** The same by listing, less those that a reader has found on the feed. */
+    private final Map<Listing, Deque<Change>> unshown = new HashMap<>();
+
     private final Liquidity liquidity;
 
     private record Pending(Order order, Child child) {}
 
-    /** Size of a child that had joined or left its venue's book by that time. */
-    private record Change(Order order, Child child, long size, long atMicros) {}
+    /** Size of a child that had joined its venue's book by that time, or had left it. */
+    private record Change(Order order, Child child, long size, boolean joined, long atMicros) {}
 
     private record Place(String venue, Side side, int price) {}
 
     /** How one contract's own sizes differ from the indexes. */
     private final class Reading implements OwnSizes {
-        private final String contract;
         private final long wallMicros;
         private final Map<Place, Long> more = new HashMap<>();
 
         /** The sizes of the children that may have just arrived. A feed names no orders, so each counts if its level can hold it. */
         private final Map<Place, List<Long>> arriving = new HashMap<>();
 
-        Reading(String contract, long wallMicros) {
-            this.contract = contract;
+        Reading(long wallMicros) {
             this.wallMicros = wallMicros;
         }
 
@@ -73,15 +75,25 @@ public final class RestingSizes {
             return size;
         }
 
-        /** Null for another contract's child. */
-        @Nullable
-        Book bookOf(Order order, Child child) {
-            return order.key().contract().equals(contract) ? liquidity.bookOf(order, child) : null;
+        void addUnshown(Book book, Deque<Change> recent) {
+            recent.removeIf(change -> change.atMicros <= book.feed().caughtUpMicros());
+            for (Change change : recent) {
+                if (change.joined) {
+                    doubt(change.order, change.child, change.size);
+                } else {
+                    add(change.order, change.child, change.size);
+                }
+            }
         }
 
-        boolean feedIsBefore(Change change) {
-            Book book = bookOf(change.order, change.child);
-            return book != null && book.feed().caughtUpMicros() < change.atMicros;
+        void addPending(Book book, Pending each, Ledger committed) {
+            long size = liquidity.own(book).sizeOf(Liquidity.ownChild(each.order, each.child));
+            Order saved = committed.orders().byNumber(each.order.number());
+            if (saved != null && saved.child(each.child.id()) != null) {
+                doubt(each.order, each.child, size);
+            } else {
+                add(each.order, each.child, -size);
+            }
         }
 
         void add(Order order, Child child, long size) {
@@ -92,7 +104,7 @@ public final class RestingSizes {
 
         /** So much of what has been counted may not be on the feed yet. It is not if the feed is older than the child. */
         void doubt(Order order, Child child, long size) {
-            Book book = bookOf(order, child);
+            Book book = liquidity.bookOf(order, child);
             if (book == null || !child.intent().resting()) {
                 return;
             }
@@ -112,26 +124,19 @@ public final class RestingSizes {
     /** Good until the ledger or the books next change. A child that the committed ledger lacks cannot have left. */
     public OwnSizes of(String contract, long wallMicros, Ledger committed) {
         dropOld(wallMicros);
-        Reading reading = new Reading(contract, wallMicros);
-        ended.stream().filter(reading::feedIsBefore).forEach(gone -> reading.add(gone.order, gone.child, gone.size));
-        joined.stream().filter(reading::feedIsBefore).forEach(come -> reading.doubt(come.order, come.child, come.size));
+        Reading reading = new Reading(wallMicros);
+        for (Book book : liquidity.books(contract)) {
+            Deque<Change> recent = unshown.get(book.listing());
+            if (recent != null) {
+                reading.addUnshown(book, recent);
+            }
+            pending.getOrDefault(book.listing(), Map.of()).values().forEach(each -> reading.addPending(book, each, committed));
+        }
         for (Order order : moving.getOrDefault(contract, Map.of()).values()) {
             for (Child child : order.unsettledChildren()) {
                 reading.add(order, child, child.atRisk());
                 if (child.state() == ChildState.PENDING) {
                     reading.doubt(order, child, child.atRisk());
-                }
-            }
-        }
-        for (Pending each : pending.values()) {
-            Book book = reading.bookOf(each.order, each.child);
-            if (book != null) {
-                long size = liquidity.own(book).sizeOf(Liquidity.ownChild(each.order, each.child));
-                Order saved = committed.orders().byNumber(each.order.number());
-                if (saved != null && saved.child(each.child.id()) != null) {
-                    reading.doubt(each.order, each.child, size);
-                } else {
-                    reading.add(each.order, each.child, -size);
                 }
             }
         }
@@ -141,18 +146,23 @@ public final class RestingSizes {
     /** A resting child has gone into the indexes. */
     void opened(Order order, Child child) {
         if (child.state() == ChildState.PENDING) {
-            pending.put(child.id(), new Pending(order, child));
+            pending.computeIfAbsent(child.intent().listing(), first -> new LinkedHashMap<>(2)).put(child.id(), new Pending(order, child));
         }
     }
 
     void closed(Child child) {
-        pending.remove(child.id());
+        if (child.intent().resting()) {
+        pending.computeIfPresent(child.intent().listing(), (listing, children) -> {
+            children.remove(child.id());
+            return children.isEmpty() ? null : children;
+        });
+        }
     }
 
     void acknowledged(Order order, Child child) {
-        pending.remove(child.id());
+        closed(child);
         if (child.intent().resting()) {
-            note(joined, new Change(order, child, child.atRisk(), child.acknowledgedAtMicros()));
+            note(new Change(order, child, child.atRisk(), true, child.acknowledgedAtMicros()));
         }
     }
 
@@ -178,7 +188,7 @@ public final class RestingSizes {
                 acknowledged(after, child);
             } else if (child != null && child.intent().size() < was.intent().size()) {
                 long less = was.intent().size() - child.intent().size();
-                note(ended, new Change(after, child, less, after.updatedAtMicros()));
+                note(new Change(after, child, less, false, after.updatedAtMicros()));
             }
         }
     }
@@ -186,13 +196,14 @@ public final class RestingSizes {
     void ended(Order order, Child child) {
         if (child.intent().resting() && child.acknowledgedAtMicros() != 0) {
             long size = child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled());
-            note(ended, new Change(order, child, size, child.endedAtMicros()));
+            note(new Change(order, child, size, false, child.endedAtMicros()));
         }
     }
 
-    private void note(Deque<Change> changes, Change change) {
+    private void note(Change change) {
         dropOld(change.atMicros);
         changes.add(change);
+        unshown.computeIfAbsent(change.child.intent().listing(), first -> new ArrayDeque<>(2)).add(change);
     }
 
     /** A leader indexes every order. */
@@ -201,13 +212,14 @@ public final class RestingSizes {
     }
 
     private void dropOld(long nowMicros) {
-        dropOld(joined, nowMicros);
-        dropOld(ended, nowMicros);
-    }
-
-    private static void dropOld(Deque<Change> changes, long nowMicros) {
         while (!changes.isEmpty() && Math.abs(nowMicros - changes.element().atMicros) > SHOWN_FOR_MICROS) {
-            changes.remove();
+            Change old = changes.remove();
+            unshown.computeIfPresent(old.child.intent().listing(), (listing, recent) -> {
+                if (!recent.isEmpty() && recent.element().atMicros == old.atMicros) {
+                    recent.remove();
+                }
+                return recent.isEmpty() ? null : recent;
+            });
         }
     }
 
