@@ -98,7 +98,19 @@ public final class Decisions {
     /** Leaves any beyond a turn's bound to a later turn. */
     public void make(Decider routing) {
         for (int made = 0; made < PER_TURN && !undecided.isEmpty(); made++) {
-            long number = next();
+            makeNow(next(), routing);
+        }
+        if (!undecided.isEmpty() && !resuming) {
+            resuming = true;
+            time.after(0, () -> {
+                resuming = false;
+                listener.entryWanted();
+            });
+        }
+    }
+
+    /** Decides for one order ahead of those in turn. */
+    public void makeNow(long number, Decider routing) {
             boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
             boolean atRest = paced && !routing.underWay(number);
             time.hold();
@@ -120,15 +132,7 @@ public final class Decisions {
                     whenCommitted(() -> releaseIfCancelled(number, routing));
                 }
             }
-        }
-        if (!undecided.isEmpty() && !resuming) {
-            resuming = true;
-            time.after(0, () -> {
-                resuming = false;
-                listener.entryWanted();
-            });
-        }
-    }
+}
 
     /** There must be an undecided order. */
     private long next() {

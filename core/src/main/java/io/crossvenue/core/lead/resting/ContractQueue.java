@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.resting;
 
+import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.OrderWalk;
@@ -67,7 +68,7 @@ public final class ContractQueue implements Book.Watcher {
     record Context(
             Proposals proposals,
             Liquidity liquidity,
-            ChildRecalls recalls,
+            Routing routing,
             Decisions decisions,
             Time time,
             Consumer<ContractQueue> changed) {}
@@ -105,7 +106,7 @@ public final class ContractQueue implements Book.Watcher {
         reviewFirst = new OrderWalk<>(reviews::run, all.both(), this::reviewBriefly);
         reviewAll = new OrderWalk<>(reviews::run, all.both(), this::reviewInRound);
         guardPosted =
-                new OrderWalk<>(context.time::inSlices, posted.both(), place -> context.recalls.guard(order(place)));
+                new OrderWalk<>(context.time::inSlices, posted.both(), place -> context.routing.recalls.guard(order(place)));
     }
 
     boolean isEmpty() {
@@ -258,11 +259,17 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private ChildRecalls.Review review(Place place) {
-        ChildRecalls.Review outcome = context.recalls.review(order(place));
+        ChildRecalls.Review outcome = context.routing.recalls.review(order(place));
         if (outcome == ChildRecalls.Review.MOVED) {
             context.decisions.reviews.actedOn(place.order());
         } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
+            // At once, so that the next order is offered only what this one leaves.
+            int children = order(place).childCount();
             context.decisions.reviews.attend(place.order());
+            context.decisions.makeNow(place.order(), context.routing);
+            if (order(place).childCount() == children && !context.routing.scheduler.waitsToTake(place.order())) {
+                return ChildRecalls.Review.PASSED_OVER;
+            }
         }
         return outcome;
     }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.resting;
 
+import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.expiry.Expiries;
 import io.crossvenue.core.lead.jobs.Decisions;
@@ -32,11 +33,11 @@ public final class RestingOrders {
     private boolean started;
 
     public RestingOrders(
-            Proposals proposals, Liquidity liquidity, ChildRecalls recalls, Decisions decisions, Time time) {
+            Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time) {
         this.liquidity = liquidity;
         this.time = time;
-        context = new ContractQueue.Context(proposals, liquidity, recalls, decisions, time, this::markChanged);
-        expiries = new Expiries(proposals, liquidity, time, decisions, recalls::distance);
+        context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, this::markChanged);
+        expiries = new Expiries(proposals, liquidity, time, decisions, routing.recalls::distance);
     }
 
     /** Follows an order as it is made, amended and finished. */

@@ -230,15 +230,14 @@ public final class ChildRecalls {
                 || order.hold() == Hold.CLOCKS_DISAGREE
                 || order.atChildCap()
                 || held(order)
-                || terms.options().postOnly()) {
+                || terms.options().postOnly()
+                || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !noneComingBack(order))) {
             return Review.NOT_ASKED;
         }
         if (!hasOffer(order)) {
             return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
         } else if (order.free() > 0) {
             return Review.HAS_FREE_SIZE;
-        } else if (!noneComingBack(order)) {
-            return Review.NOT_ASKED;
         }
         return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
     }

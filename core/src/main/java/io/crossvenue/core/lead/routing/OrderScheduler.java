@@ -76,6 +76,12 @@ public final class OrderScheduler {
                         : !work.backoff.givenUp(venue));
     }
 
+    /** Whether the order is among the {@link WaitingOrders}, which offer it any size that comes free. */
+    public boolean waitsToTake(long order) {
+        OrderWork work = works.get(order);
+        return work != null && (work.waiting.sinceNs != OrderWork.NEVER || !work.waiting.blocked.isEmpty());
+    }
+
     void now(long order) {
         attend.accept(order);
     }
