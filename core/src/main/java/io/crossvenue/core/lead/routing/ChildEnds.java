@@ -56,7 +56,7 @@ public final class ChildEnds {
         Order order = proposals.order(number);
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
-            reserved.takerPassed(order.key().contract(), child.venue());
+            reserved.takerPassed(order, child.venue());
         }
         boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
         if (ChildEffects.stoppedAtOwn(child)) {

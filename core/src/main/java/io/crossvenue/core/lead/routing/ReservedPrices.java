@@ -1,5 +1,9 @@
 package io.crossvenue.core.lead.routing;
 
+import java.util.NavigableSet;
+import java.util.Objects;
+import io.crossvenue.core.lead.jobs.Place;
+import java.util.TreeSet;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.OwnOrders;
@@ -28,10 +32,10 @@ public final class ReservedPrices {
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Time time;
-    /** The orders that stand aside, by the takers that they wait for. */
-    private final Map<Takers, Set<Long>> waiting = new HashMap<>();
+    /** The orders that stand aside, by the takers that they wait for, and then the most timid price first. */
+    private final Map<Takers, NavigableSet<Place>> waiting = new HashMap<>();
 
-    private record Takers(String contract, String venue) {}
+    private record Takers(String contract, String venue, Side side) {}
 
     public ReservedPrices(Liquidity liquidity, OrderScheduler scheduler, Time time) {
         this.liquidity = liquidity;
@@ -124,16 +128,21 @@ public final class ReservedPrices {
 
     /** Has an order that stands aside looked at again when a taker has passed. */
     public void awaitTakers(Order order, OrderWork work) {
-        waiting.computeIfAbsent(new Takers(order.key().contract(), work.reservedVenue), first -> new LinkedHashSet<>())
-                .add(order.number());
+        Own reserved = Objects.requireNonNull(work.reserved);
+        Takers takers = new Takers(order.key().contract(), work.reservedVenue, reserved.side().opposite());
+        waiting.computeIfAbsent(takers, first -> new TreeSet<>()).add(new Place(reserved.side().cost(reserved.price()), order.number()));
     }
 
-    /** A child that takes has ended, or a leg has stopped keeping its way clear. */
-    public void takerPassed(String contract, String venue) {
-        Set<Long> orders = waiting.isEmpty() ? null : waiting.remove(new Takers(contract, venue));
-        if (orders != null) {
-            orders.forEach(scheduler::now);
-        }
+    /** A child that takes has ended, or a leg has stopped keeping its way clear. It wakes the orders that no other taker keeps away. */
+    public void takerPassed(Order taker, String venue) {
+        Side maker = taker.terms().yesSide().opposite();
+        waiting.computeIfPresent(new Takers(taker.key().contract(), venue, maker.opposite()), (takers, aside) -> {
+            long reach = maker.cost(liquidity.own(takers.contract).on(venue).reachClearOfTakers(maker));
+            Set<Place> clear = aside.headSet(new Place(reach, Long.MAX_VALUE));
+            clear.forEach(place -> scheduler.now(place.order()));
+            clear.clear();
+            return aside.isEmpty() ? null : aside;
+        });
     }
 
     boolean shortOfReserved(Order order, OrderWork work, Child child) {

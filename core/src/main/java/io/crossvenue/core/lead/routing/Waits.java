@@ -170,7 +170,7 @@ final class Waits {
     /** Lets the desk's orders rest in the way again. */
     private void open(Order order, Waiting.Way way) {
         liquidity.own(order.key().contract()).remove(way.place());
-        reserved.takerPassed(order.key().contract(), way.place().venue());
+        reserved.takerPassed(order, way.place().venue());
     }
 
     private static String owner(Order order) {
