@@ -24,6 +24,8 @@ public final class OwnLevel {
     /** Null until a leader needs it. */
     private @Nullable QueuePlaces places;
 
+    private @Nullable LevelLoss loss;
+    private int changesSinceLoss;
     private long total;
     private long largest;
 
@@ -47,6 +49,21 @@ public final class OwnLevel {
 
     public long total() {
         return total;
+    }
+
+    /** The last one that was given to {@link #keep}. */
+    public @Nullable LevelLoss loss() {
+        return loss;
+    }
+
+    /** How many children have come, gone or changed size since then. */
+    public int changesSinceLoss() {
+        return changesSinceLoss;
+    }
+
+    public void keep(@Nullable LevelLoss latest) {
+        loss = latest;
+        changesSinceLoss = 0;
     }
 
     /** Gives the id of each child that is larger than this size. */
@@ -100,6 +117,7 @@ public final class OwnLevel {
     }
 
     private void resized(Own child, long from, long to) {
+        changesSinceLoss++;
         if (from == to) {
             return;
         }

@@ -223,6 +223,26 @@ class OwnOrdersTest {
     }
 
     @Test
+    void aCrowdInTheWayIsNotPricedAgainForEachPlan() {
+        assertThat(bytesToQuoteAgainBehind(1_000)).isLessThan(2 * bytesToQuoteAgainBehind(10));
+    }
+
+    /** The colleagues have others' size behind them, so they lose more than the taker would gain. */
+    private long bytesToQuoteAgainBehind(int colleagues) {
+        shard = new TestShard(Finality.ORDERED);
+        for (int i = 0; i < colleagues; i++) {
+            shard.submit(on("A", terms(SELL, 100, 5_400, GTC)));
+            shard.a.reports(WORKING, 0);
+        }
+        shard.a.asks(5_400, 1_000_000);
+        shard.a.feedCatchesUp();
+        shard.b.asks(5_500, 1_000_000);
+        Terms terms = terms(BUY, 11L * colleagues, 7_500, IOC);
+        shard.leader.quote("T", "C", terms);
+        return Work.bytes(() -> shard.leader.quote("T", "C", terms));
+    }
+
+    @Test
     void manyColleaguesStepAsideTogether() {
         shard.a.asks(5_500, 10_000);
         for (int i = 0; i < 200; i++) {

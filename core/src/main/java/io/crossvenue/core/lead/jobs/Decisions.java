@@ -111,28 +111,28 @@ public final class Decisions {
 
     /** Decides for one order ahead of those in turn. */
     public void makeNow(long number, Decider routing) {
-            boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
-            boolean atRest = paced && !routing.underWay(number);
-            time.hold();
-            try {
-                routing.decide(number);
-            } finally {
-                time.release();
+        boolean paced = endings.counts(number) || sweeps.counts(number) || reviews.counts(number);
+        boolean atRest = paced && !routing.underWay(number);
+        time.hold();
+        try {
+            routing.decide(number);
+        } finally {
+            time.release();
+        }
+        made(number);
+        if (closings.counts(number)) {
+            whenCommitted(() -> closings.release(number));
+        }
+        if (paced) {
+            boolean underWay = routing.underWay(number);
+            endings.decided(number, atRest, underWay);
+            sweeps.decided(number, atRest, underWay);
+            reviews.decided(number, atRest, underWay);
+            if (endings.counts(number)) {
+                whenCommitted(() -> releaseIfCancelled(number, routing));
             }
-            made(number);
-            if (closings.counts(number)) {
-                whenCommitted(() -> closings.release(number));
-            }
-            if (paced) {
-                boolean underWay = routing.underWay(number);
-                endings.decided(number, atRest, underWay);
-                sweeps.decided(number, atRest, underWay);
-                reviews.decided(number, atRest, underWay);
-                if (endings.counts(number)) {
-                    whenCommitted(() -> releaseIfCancelled(number, routing));
-                }
-            }
-}
+        }
+    }
 
     /** There must be an undecided order. */
     private long next() {

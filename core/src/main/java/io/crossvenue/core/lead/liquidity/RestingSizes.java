@@ -1,12 +1,12 @@
 package io.crossvenue.core.lead.liquidity;
 
-import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.plan.OwnSizes;
@@ -17,7 +17,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The desk's own size on the books, for those who read them. Most of it is in the leader's or the standby's indexes. This adds
@@ -130,7 +129,9 @@ public final class RestingSizes {
             if (recent != null) {
                 reading.addUnshown(book, recent);
             }
-            pending.getOrDefault(book.listing(), Map.of()).values().forEach(each -> reading.addPending(book, each, committed));
+            pending.getOrDefault(book.listing(), Map.of())
+                    .values()
+                    .forEach(each -> reading.addPending(book, each, committed));
         }
         for (Order order : moving.getOrDefault(contract, Map.of()).values()) {
             for (Child child : order.unsettledChildren()) {
@@ -146,16 +147,17 @@ public final class RestingSizes {
     /** A resting child has gone into the indexes. */
     void opened(Order order, Child child) {
         if (child.state() == ChildState.PENDING) {
-            pending.computeIfAbsent(child.intent().listing(), first -> new LinkedHashMap<>(2)).put(child.id(), new Pending(order, child));
+            pending.computeIfAbsent(child.intent().listing(), first -> new LinkedHashMap<>(2))
+                    .put(child.id(), new Pending(order, child));
         }
     }
 
     void closed(Child child) {
         if (child.intent().resting()) {
-        pending.computeIfPresent(child.intent().listing(), (listing, children) -> {
-            children.remove(child.id());
-            return children.isEmpty() ? null : children;
-        });
+            pending.computeIfPresent(child.intent().listing(), (listing, children) -> {
+                children.remove(child.id());
+                return children.isEmpty() ? null : children;
+            });
         }
     }
 
@@ -203,7 +205,8 @@ public final class RestingSizes {
     private void note(Change change) {
         dropOld(change.atMicros);
         changes.add(change);
-        unshown.computeIfAbsent(change.child.intent().listing(), first -> new ArrayDeque<>(2)).add(change);
+        unshown.computeIfAbsent(change.child.intent().listing(), first -> new ArrayDeque<>(2))
+                .add(change);
     }
 
     /** A leader indexes every order. */

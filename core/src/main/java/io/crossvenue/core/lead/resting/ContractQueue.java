@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.resting;
 
-import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.OrderWalk;
@@ -9,6 +8,7 @@ import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.ChildRecalls;
+import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.market.OwnBook;
@@ -105,8 +105,8 @@ public final class ContractQueue implements Book.Watcher {
         attendAll = new OrderWalk<>(sweeps::run, all.both(), this::attend);
         reviewFirst = new OrderWalk<>(reviews::run, all.both(), this::reviewBriefly);
         reviewAll = new OrderWalk<>(reviews::run, all.both(), this::reviewInRound);
-        guardPosted =
-                new OrderWalk<>(context.time::inSlices, posted.both(), place -> context.routing.recalls.guard(order(place)));
+        guardPosted = new OrderWalk<>(
+                context.time::inSlices, posted.both(), place -> context.routing.recalls.guard(order(place)));
     }
 
     boolean isEmpty() {

@@ -1,14 +1,13 @@
 package io.crossvenue.core.lead.resting;
 
-import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.expiry.Expiries;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.routing.ChildRecalls;
 import io.crossvenue.core.lead.routing.OrderWork;
+import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -32,8 +31,7 @@ public final class RestingOrders {
     private final Set<ContractQueue> changed = new LinkedHashSet<>();
     private boolean started;
 
-    public RestingOrders(
-            Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time) {
+    public RestingOrders(Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time) {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, this::markChanged);

@@ -1,17 +1,13 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.OwnBook;
+import io.crossvenue.core.market.LevelLoss;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
@@ -22,7 +18,6 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,18 +41,12 @@ public final class Colleagues {
     private static final long FILL_EACH_MICROS = 5_000;
     /** What it costs to cancel and rest a child. */
     private static final long CHILD_MICROS = 20_000;
-    /** What a contract loses if its child is too small to rest again: all that it could be worth. */
-    private static final long STRANDED_EACH_MICROS = 1_000_000;
-    /** What a resting contract loses by going behind another firm's contract at its price. */
-    private static final long QUEUE_EACH_MICROS = 1_000;
-
     /** How long a taker waits for confirmations, beyond the time that they should take. */
     private static final long WAIT_NS = 2_000 * Time.MILLIS;
 
-    private final Proposals proposals;
     private final Liquidity liquidity;
     private final Offers offers;
-    private final RestingPlacement placement;
+    private final AsideLosses losses;
     private final SteppingAside aside;
 
     /**
@@ -77,10 +66,9 @@ public final class Colleagues {
 
     Colleagues(
             Proposals proposals, Liquidity liquidity, Offers offers, RestingPlacement placement, SteppingAside aside) {
-        this.proposals = proposals;
         this.liquidity = liquidity;
         this.offers = offers;
-        this.placement = placement;
+        losses = new AsideLosses(proposals, liquidity, placement, aside);
         this.aside = aside;
     }
 
@@ -109,7 +97,7 @@ public final class Colleagues {
             }
             List<Offer> plain = split(chosen, taker);
             long gainMicros = worthMicros(split(with(chosen, all), taker), terms) - worthMicros(plain, terms);
-            List<Offer> best = worthIt(taker, chosen, plain, all, gainMicros);
+            List<Offer> best = gainMicros > 0 ? worthIt(taker, chosen, plain, all, gainMicros) : null;
             if (best != null) {
                 savings.put(book, Offer.surplusMicros(split(best, taker), terms) - Offer.surplusMicros(plain, terms));
                 chosen = best;
@@ -214,86 +202,30 @@ public final class Colleagues {
         int count = count(levels);
         long waitNs =
                 taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
-        if (toAsk(book, levels).findAny().isPresent() && !passesOwn(book, count) && cancelsNs(book, count) >= waitNs) {
-            return -1;
-        }
+        boolean tooSlow = !passesOwn(book, count) && cancelsNs(book, count) >= waitNs;
+        long eachMicros = fillsMore && count <= FEW_CHILDREN ? 0 : CHILD_MICROS;
         long micros = 0;
         for (OwnLevel level : levels) {
-            for (Own child : level.children()) {
-                long lossMicros = lossMicros(book, child, fillsMore && count <= FEW_CHILDREN);
-                micros += lossMicros;
-                if (lossMicros < 0 || micros >= mostMicros) {
-                    return -1;
-                }
+            LevelLoss loss = losses.of(taker, book, level);
+            micros += loss.micros() + eachMicros * loss.returning();
+            if (!loss.possible() || (tooSlow && loss.arrived() > 0) || micros >= mostMicros) {
+                return -1;
             }
         }
         return micros;
     }
 
-    /** What one child loses by stepping aside. It is -1 if it cannot. */
-    private long lossMicros(Book book, Own child, boolean messagesAreFree) {
-        Order resting = proposals.order(child.order());
-        if (neverArrived(book, child)) {
-            return 0;
-        } else if (proposals.ledger().history().holds(resting) || isIgnored(book, child)) {
-            return -1;
-        } else if (aside.asked(child.id()) || liquidity.gateway(book).cancelling(child.id())) {
-            return 0;
-        } else if (!RestingPlacement.hasChildToSpare(resting)) {
-            return -1;
-        }
-        Child open = Objects.requireNonNull(resting.child(child.id()));
-        long behind =
-                liquidity.own(book).queuedBehind(child, book.side(child.side()).sizeAt(child.price()));
-        return placement.couldReturn(resting, open)
-                ? Sizes.totalMicros(QUEUE_EACH_MICROS, Math.min(behind, open.atRisk()))
-                        + (messagesAreFree ? 0 : CHILD_MICROS)
-                : Sizes.totalMicros(STRANDED_EACH_MICROS, open.atRisk());
-    }
-
     private Stream<Own> toAsk(Book book, List<OwnLevel> levels) {
-        return levels.stream().flatMap(level -> level.children().stream()).filter(child -> !neverArrived(book, child));
-    }
-
-    private boolean isStuck(Book book, Own child) {
-        return liquidity.gateway(book).waitedNs(child.id()) > stuckNs(book);
-    }
-
-    /** Every child waits while a session is down, so only this session's silence says that a cancel would go unanswered. */
-    private boolean isIgnored(Book book, Own child) {
-        return isStuck(book, child) && liquidity.gateway(book).loggedOnForNs() > stuckNs(book);
-    }
-
-    private long stuckNs(Book book) {
-        return Gateway.STUCK_NS + slowRoundTripNs(book);
-    }
-
-    /** The book or the venue shows that it is not there, so a taker may pass. Should it still arrive, the venue lets neither trade with the other. */
-    private boolean neverArrived(Book book, Own child) {
-        Gateway gateway = liquidity.gateway(book);
-        Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
-        return unanswered != null
-                && unanswered.state() == ChildState.PENDING
-                && (gateway.absent(child.id()) || showsOnlyColleagues(book, child))
-                && gateway.preventsSelfTrades();
-    }
-
-    /** Whether the child's level shows no more than the desk's other children there, and what has just left it. */
-    private boolean showsOnlyColleagues(Book book, Own child) {
-        OwnBook ours = liquidity.own(book);
-        long shown = book.side(child.side()).sizeAt(child.price());
-        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child)) == 0;
+        return levels.stream()
+                .flatMap(level -> level.children().stream())
+                .filter(child -> !losses.neverArrived(book, child));
     }
 
     /** How long it should take to have so many cancels confirmed. */
     private long cancelsNs(Book book, int count) {
-        return slowRoundTripNs(book)
+        return losses.slowRoundTripNs(book)
                 + (long)
                         (1_000.0 * Time.MILLIS * count / liquidity.gateway(book).messagesPerSec());
-    }
-
-    private long slowRoundTripNs(Book book) {
-        return 2 * liquidity.gateway(book).timing().usualRoundTripNs();
     }
 
     /** Whether the venue itself will cancel so many children as the taker reaches them. */

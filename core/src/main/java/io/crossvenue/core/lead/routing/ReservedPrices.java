@@ -1,10 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
-import java.util.NavigableSet;
-import java.util.Objects;
-import io.crossvenue.core.lead.jobs.Place;
-import java.util.TreeSet;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.OwnOrders;
 import io.crossvenue.core.market.OwnOrders.Own;
@@ -14,9 +11,11 @@ import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,8 +128,10 @@ public final class ReservedPrices {
     /** Has an order that stands aside looked at again when a taker has passed. */
     public void awaitTakers(Order order, OrderWork work) {
         Own reserved = Objects.requireNonNull(work.reserved);
-        Takers takers = new Takers(order.key().contract(), work.reservedVenue, reserved.side().opposite());
-        waiting.computeIfAbsent(takers, first -> new TreeSet<>()).add(new Place(reserved.side().cost(reserved.price()), order.number()));
+        Takers takers = new Takers(
+                order.key().contract(), work.reservedVenue, reserved.side().opposite());
+        waiting.computeIfAbsent(takers, first -> new TreeSet<>())
+                .add(new Place(reserved.side().cost(reserved.price()), order.number()));
     }
 
     /** A child that takes has ended, or a leg has stopped keeping its way clear. It wakes the orders that no other taker keeps away. */

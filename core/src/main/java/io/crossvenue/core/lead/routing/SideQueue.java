@@ -97,7 +97,7 @@ final class SideQueue {
                     those.sizes.merge(order.number(), level.size(), Long::sum);
                     those.total += level.size();
                     those.claimed += level.size();
-waiter.held.add(new Held(at, level.size()));
+                    waiter.held.add(new Held(at, level.size()));
                     // A leg for which colleagues are leaving is not given up for a cheaper one.
                     if (wait.reason() != PlanStep.Reason.COLLEAGUES_LEAVING) {
                         dearest = Math.max(dearest, netCost(at.book, at.price));

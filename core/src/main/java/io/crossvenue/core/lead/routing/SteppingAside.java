@@ -5,6 +5,7 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Order;
@@ -42,8 +43,11 @@ final class SteppingAside {
     /** @param way that of the leg that waits for the children. Without one, their venue cancels them. */
     void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
         for (Own child : recall.children()) {
+
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
+                OwnLevel level = liquidity.own(recall.book()).restingAt(child.side(), child.price());
+                Objects.requireNonNull(level).keep(null);
                 proposals.propose(new OrderEdit.RaiseChildCap(
                         child.order(), child.id() + " steps aside for another of the desk's orders"));
             }
