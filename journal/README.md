@@ -93,6 +93,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Continuing a stock FIX engine's session on any router](fix-sessions.md)
 - [The HTTP API: slow readers, large uploads and long exports](http-api.md)
 - [Leases](leases.md)
+- [Streamed books](streamed-books.md)
+- [Finding orders, and the execution report](finding-orders.md)
+- [The audit trail](audit-trail.md)
 - [Reads and streams from a router's own replica](own-replica-reads.md)
 - [The traders' FIX port](trader-fix.md)
 

@@ -5,8 +5,6 @@ import io.crossvenue.api.json.JsonOut;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Trader;
-import java.util.List;
-import java.util.StringTokenizer;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
@@ -20,7 +18,6 @@ public record AuditEntry(
         long atMicros, String event, Desk desk, String keyHash, String address, int bytes, Details details) {
     private static final String HIDDEN = "[a key]";
     private static final Pattern ISSUED_KEY = Pattern.compile("cv_[0-9a-f]{16,}");
-    private static final String SEPARATORS = " \t\r\n\"',/?&=|\\";
 
     /** Writes the rest of the line, on the trail's thread. All text from a client must pass through {@code scrub}. */
     public interface Details {
@@ -46,15 +43,31 @@ public record AuditEntry(
     /** A key can be pasted into any field. One that was issued has a known form, and one that was chosen is found by its hash. */
     private String scrub(String text) {
         String scrubbed = text.contains("cv_") ? ISSUED_KEY.matcher(text).replaceAll(HIDDEN) : text;
-        // A chosen key may hold separators, so each quoted text is tried whole before its words are.
-        for (String separators : List.of("\"'|", SEPARATORS)) {
-            for (StringTokenizer words = new StringTokenizer(text, separators); words.hasMoreTokens(); ) {
-                String word = words.nextToken();
-                if (word.length() >= Keys.LENGTH_MIN && desk.traderWithKeyHash(Keys.hash(word)) != null) {
-                    scrubbed = scrubbed.replace(word, HIDDEN);
+        // A chosen key may hold separators, so each quoted text is tried whole as well as by its words.
+        int quoted = 0;
+        int word = 0;
+        for (int at = 0; at <= text.length(); at++) {
+            char next = at == text.length() ? '"' : text.charAt(at);
+            switch (next) {
+                case '"', '\'', '|' -> {
+                    scrubbed = quoted == word ? scrubbed : hideIfKey(scrubbed, text, quoted, at);
+                    scrubbed = hideIfKey(scrubbed, text, word, at);
+                    quoted = at + 1;
+                    word = at + 1;
                 }
+                case ' ', '\t', '\r', '\n', ',', '/', '?', '&', '=', '\\' -> {
+                    scrubbed = hideIfKey(scrubbed, text, word, at);
+                    word = at + 1;
+                }
+                default -> {}
             }
         }
         return scrubbed;
+    }
+
+    private String hideIfKey(String scrubbed, String text, int from, int to) {
+        return to - from >= Keys.LENGTH_MIN && desk.traderWithKeyHash(Keys.hash(text.substring(from, to))) != null
+                ? scrubbed.replace(text.substring(from, to), HIDDEN)
+                : scrubbed;
     }
 }

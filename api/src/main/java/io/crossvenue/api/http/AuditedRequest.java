@@ -48,17 +48,22 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
 
     @Override
     public void write(JsonOut out, UnaryOperator<String> scrub) {
+        String gist = answer.contentType().endsWith("json") ? gistOfAnswer() : "";
         out.text("request", method + " " + scrub.apply(uri))
                 .textIfAny("terms", scrub.apply(new String(terms, StandardCharsets.UTF_8)))
                 .number("status", answer.status())
-                .textIfAny("answer", answer.contentType().endsWith("json") ? scrub.apply(gistOfAnswer()) : "");
+                // Only a detail can quote what the client sent.
+                .textIfAny("answer", gist.contains("detail") ? scrub.apply(gist) : gist);
     }
 
     private String gistOfAnswer() {
         StringWriter gist = new StringWriter();
         try (JsonParser in = JSON.createParser(answer.body().getBytes());
                 JsonGenerator out = JSON.createGenerator(gist)) {
-            while (in.nextToken() != null) {
+            // An order has nothing that is kept after its version. Closing the generator ends the object.
+            while (in.nextToken() != null
+                    && !("createdAt".equals(in.currentName())
+                            && in.getParsingContext().getNestingDepth() == 1)) {
                 if (in.currentToken() == JsonToken.FIELD_NAME && !KEPT.contains(in.currentName())) {
                     in.nextToken();
                     in.skipChildren();

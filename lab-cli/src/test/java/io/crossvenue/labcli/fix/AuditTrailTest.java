@@ -54,7 +54,16 @@ class AuditTrailTest {
             awaitLine("fix-answer", "11=typo", "39=8");
         }
 
-        awaitLine("\"trader\":\"T0\"", "keyId", "127.0.0.1:", "POST /v1/orders", "web", "\"status\":201", id);
+        awaitLine(
+                "\"trader\":\"T0\"",
+                "keyId",
+                "127.0.0.1:",
+                "POST /v1/orders",
+                "web",
+                "\"status\":201",
+                id,
+                "working",
+                "version");
         awaitLine("POST /v1/batch", "not-found");
         awaitLine("DELETE /v1/orders", "\"status\":401", "bad-key");
         awaitLine("/T1/keys", "\"status\":201");

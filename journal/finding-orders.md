@@ -1,0 +1,35 @@
+# Finding orders, and the execution report
+
+**Problem.** In a trial of 0.4.0, a trader placed and cancelled 1,200 orders, and no operator's list showed any. A search by any mix of six fields must give a page in 200 ms among ten million orders, and cost each new order almost nothing.
+
+## The search
+
+The losers were not built.
+
+| Option | Why not |
+|---|---|
+| Read the orders themselves | 1,000 take 0.9 ms, so ten million would take 9 s. |
+| An index for each field | Each order needs several more rows, and a mix of fields needs a join. |
+| A Bloom filter for each run of stored orders | A trader and a contract that are both in every run, but never together, defeat it. Runs are also in the order of finishing, and a list is in the order of entry, so one long-lived order in each run makes a page read them all. |
+| Twelve bytes of hashes for each order, in rows of 1,024 numbers | Chosen (`OrderSieve`). The worst search reads 120 MB, any mix of fields costs the same, and a search can stop at any row with an exact cursor. |
+
+`OrderStoreBenchmark` gave these times for the store alone, from the page cache, on two cores of a busy machine. Each is the median and the worst of 50 searches in one run.
+
+| Search | 10,000 orders | 10,000,000 orders |
+|---|--:|--:|
+| 100 of a contract | 0.5 and 7 ms | 7 and 23 ms |
+| A trader and a contract, which usually reads every row | 0.3 and 0.4 ms | 116 and 140 ms |
+| A `clientOrderId` alone, which always does | 0.2 and 0.4 ms | 102 and 140 ms |
+
+Storing 500,000 orders took 6.2 and 5.1 µs of CPU for each without the sieve, and 5.2 and 6.0 µs with it, so its cost is within that noise. It allocates about 90 bytes more for each, beside 890.
+
+An earlier release's archive gets its rows in the background. Doing that at the start would have kept a large router down for minutes.
+
+## The report
+
+Sums kept at the time of writing would answer at once. But every order would pay for them, and with thousands of contracts a row for each minute and contract is hardly smaller than the orders.
+So the report reads the orders, on the replica, and only sums cross the network. It adds up 2,000 in 10 ms at either size, so ten million would take about 50 s. It skips the stretches of 2,048 orders that are outside its span.
+
+An order can finish or be corrected between two slices. So the last slice takes a picture of memory, and each version counts from exactly one side of the point to which that picture had evicted. A corrected version counts as its difference from the one before.
+
+**What is left.** A report on a busy week takes minutes. Sums by venue for each stretch would be small, and would make the usual report instant.
