@@ -118,6 +118,11 @@ class FinishedOrdersTest {
         assertThatThrownBy(() -> routers.ask(front -> front.submit(key("new"), buy(1))))
                 .hasMessageContaining("kill switch");
         assertThat(routers.ask(front -> front.health(0)).lostHistory()).contains("in no archive");
+        assertThat(routers.ask(front -> front.positions("ann", "C0", "", 1)).rows())
+                .singleElement()
+                .matches(held -> held.size() >= 40_00);
+        assertThatThrownBy(() -> routers.ask(front -> front.stakes("ann", front.clockMicros() - 60_000_000)))
+                .hasMessageContaining("the archive has lost orders");
         assertThat(routers.childrenAtVenue()).isEqualTo(40);
 
         routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));

@@ -80,6 +80,12 @@ public final class PositionReads {
         Refusal.require(
                 call.sinceMicros() >= loop.wallMicros() - retentionMillis * 1_000,
                 "a statement can begin at most retentionDays ago, since older orders are not kept");
+        if (committed.history().archiveLostThrough() > 0
+                && committed.history().lastLossMicros() >= call.sinceMicros()) {
+            throw new Refusal(
+                    RefusalCode.CONFLICT,
+                    "the archive has lost orders that positions still count, so begin after the time of that loss");
+        }
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();
