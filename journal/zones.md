@@ -15,3 +15,6 @@ Each newcomer now replaces a leaver of its own zone, or else goes first if its z
 
 **Slow links in the lab.** Real processes are slowed inside the router, on the connections that it dials, so a run needs no root and touches nobody else's traffic.
 Loss is modelled as TCP's wait for a retransmission (`LinkQuality`). The simulator uses the same model between machines.
+
+**On real processes.** `zone-loss` ran once each way at 50 orders a second, with six routers on four busy cores. With no zones in the routers' file, 642 submits were turned down.
+With them none was, and the audit was clean. The longest gap in acknowledgements was 598 ms, so a pause of under 250 ms is not yet shown.

@@ -24,3 +24,5 @@ No decision rests on an answer to a question that carries no claim, so such a qu
 **What stays.** A reboot loses the notes with the witness. The rebooted replica then counts as a lost disk anyway.
 
 **Tests.** `NewcomerTest.norDoesOneBesideARestart` and `aLeaverThatRestartsDoesNotGiveItsLifeTwice`.
+
+**A second gap.** The newcomer first deleted its note when it joined, a sync before its witness existed. A restart in between left it with neither. See `aNewcomerMayRestartAtAnyMomentOfItsInheritance`.
