@@ -44,7 +44,7 @@ public final class OrderView {
 
     /** A column for each option that any of these orders has. */
     static String optionColumns(JsonNode orders) {
-        return Stream.of("expireAt", "workForMs", "payForSpeed", "postOnly", "venues", "account", "lease", "reduceOnly")
+        return Stream.of("expireAt", "workForMs", "postOnly", "venues", "account", "lease", "reduceOnly", "payForSpeed")
                 .filter(option -> orders.valueStream().anyMatch(order -> order.has(option)))
                 .map(option -> " " + option)
                 .collect(Collectors.joining());

@@ -3,6 +3,7 @@ package io.crossvenue.core.market;
 import io.crossvenue.core.order.Side;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -21,6 +22,9 @@ final class Claims {
 
     private static final Comparator<Claim> FIRST_TO_CHANGE =
             Comparator.comparingLong(Claim::changesAtMicros).thenComparingLong(claim -> claim.number);
+
+    private static final Comparator<Claim> FIRST_DOUBTED =
+            Comparator.<Claim>comparingLong(claim -> claim.doubtedFromMicros).thenComparingLong(claim -> claim.number);
 
     /** Each owner's newest claim, until the owner is released. */
     private final Map<String, Claim> byOwner = new HashMap<>(4);
@@ -60,6 +64,10 @@ final class Claims {
         long yieldsBelow;
 
         boolean doubted;
+
+        /** Its child may have traded at a better price, so its size may be there after all. */
+        boolean overtaking;
+
         boolean ended;
 
         /** The same owner's claim before this one. */
@@ -89,6 +97,11 @@ final class Claims {
         final PriceTotals left = new PriceTotals();
 
         final PriceTotals doubtedSizes = new PriceTotals();
+        final PriceTotals overtaking = new PriceTotals();
+        final PriceTotals overtakingAndDoubted = new PriceTotals();
+
+        /** The most that other firms had at a price before the claims that now stand, where that was seen. */
+        final Map<Long, Long> othersBefore = new HashMap<>(0);
 
         /** How many are {@link Kind#UNSHOWN}. */
         final PriceTotals unshown = new PriceTotals();
@@ -96,14 +109,14 @@ final class Claims {
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
 
-        final PriceTotals surelyGone = new PriceTotals();
-
         /** The size that yields to earlier orders, in all and by the order that holds it. */
         final PriceTotals yielding = new PriceTotals();
 
         final Map<Long, NavigableMap<Long, Long>> yieldingByOrder = new HashMap<>(0);
         int claims;
-        int doubts;
+
+        /** Those in doubt, the oldest doubt first. */
+        final NavigableSet<Claim> doubts = new TreeSet<>(FIRST_DOUBTED);
     }
 
     /** A claim that lasts until its owner is released, or is given a time by {@link #arrives}. */
@@ -111,6 +124,26 @@ final class Claims {
         Claim claim = new Claim(totals(taker), ++made, kind, taker.cost(price), size);
         claim.earlier = byOwner.put(owner, claim);
         count(claim, 1);
+    }
+
+    /** Other firms have at most this much at the price, counting what has been claimed and the feed has yet to show as gone. */
+    void othersHave(Side taker, int price, long size) {
+        totals(taker).othersBefore.put(taker.cost(price), size);
+    }
+
+    /**
+     * The most that other firms can have at a price. Size beyond what they were last seen to have would be new, and no
+     * order waits for that.
+     *
+     * @param others the displayed size less the desk's own, which is negative if the feed does not show all of that
+     */
+    long othersAtMost(Side taker, int price, long others) {
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        long surely = others - totals.left.at(cost);
+        long doubted = totals.doubtedSizes.at(cost);
+        Long before = doubted == 0 || surely < 0 ? null : totals.othersBefore.get(cost);
+        return before == null ? surely + doubted : Math.max(surely, Math.min(surely + doubted, before));
     }
 
     /** A claim for something that has happened, which lasts until the feed shows it. */
@@ -158,23 +191,44 @@ final class Claims {
         }
     }
 
-    /** The first time at which the owner could have met the book, or {@link Long#MIN_VALUE} if that is not known. */
-    long earliestArrivalMicros(String owner) {
-        Claim claim = byOwner.get(owner);
-        return claim == null || claim.doubtedFromMicros == NEVER ? Long.MIN_VALUE : claim.doubtedFromMicros;
+    /** Puts in doubt the claims beyond this price of the children that could have arrived by then. */
+    void doubtOvertakers(Side taker, int price, long venueMicros) {
+        List<Claim> beyond = timed.stream()
+                .filter(claim -> claim.kind == Kind.AIMED && claim.totals.equals(totals(taker)) && !claim.overtaking)
+                .filter(claim -> claim.cost > taker.cost(price) && claim.doubtedFromMicros <= venueMicros)
+                .toList();
+        for (Claim claim : beyond) {
+            count(claim, -1);
+            claim.overtaking = true;
+            count(claim, 1);
+        }
     }
 
-    /** Returns whether any of them still stood. */
-    boolean release(String owner) {
-        boolean stood = false;
+    /** When the owner should meet the book, or null if that is not known. */
+    @Nullable
+    Moment arrival(String owner) {
+        Claim claim = byOwner.get(owner);
+        return claim == null || claim.untilMicros == NEVER
+                ? null
+                : new Moment(claim.doubtedFromMicros, claim.untilMicros);
+    }
+
+    boolean stands(String owner) {
+        Claim newest = byOwner.get(owner);
+        return newest != null && !newest.ended;
+    }
+
+    void release(String owner) {
         for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
             if (!claim.ended) {
-                stood = true;
                 claim.ended = true;
                 count(claim, -1);
+                ended(claim, 0);
+            } else if (claim.kind == Kind.AIMED) {
+                // The level may have been seen again since the claim lapsed, so its trade must not count as gone twice.
+                claim.totals.othersBefore.remove(claim.cost);
             }
         }
-        return stood;
     }
 
     /** How much of what the feed shows has left the desk's resting children. */
@@ -193,19 +247,32 @@ final class Claims {
             Claim claim = timed.first();
             count(claim, -1);
             claim.doubted = true;
+            claim.doubtedFromMicros =
+                    claim.doubtedFromMicros == Long.MIN_VALUE ? caughtUpMicros : claim.doubtedFromMicros;
             claim.ended = claim.untilMicros <= caughtUpMicros;
-            if (!claim.ended) {
+            if (claim.ended) {
+                ended(claim, claim.kind == Kind.TAKEN ? claim.size : 0);
+            } else {
                 count(claim, 1);
             }
         }
+    }
+
+    /** @param shownGone how much of other firms' size the feed has thereby shown to be gone */
+    private static void ended(Claim claim, long shownGone) {
+        Totals totals = claim.totals;
+        boolean last = totals.sizes.at(claim.cost) == 0 && totals.unshown.at(claim.cost) == 0;
+        totals.othersBefore.computeIfPresent(claim.cost, (cost, size) -> last ? null : Math.max(0, size - shownGone));
     }
 
     boolean any(Side taker) {
         return totals(taker).claims > 0;
     }
 
-    boolean anyInDoubt(Side taker) {
-        return totals(taker).doubts > 0;
+    /** Since when the oldest doubt has stood, or {@link #NEVER}. */
+    long doubtedSinceMicros(Side taker) {
+        NavigableSet<Claim> doubts = totals(taker).doubts;
+        return doubts.isEmpty() ? NEVER : doubts.first().doubtedFromMicros;
     }
 
     long unclaimed(Side taker, int price, long displayed) {
@@ -222,24 +289,19 @@ final class Claims {
      * What is left if every doubt turns out in a taker's favour.
      *
      * @param others the displayed size less the desk's own, which may be negative
-     * @param fellShortAtMicros when the taker's last child here found too little, or {@link Long#MIN_VALUE}. A child that
-     *     could have arrived by then may have overtaken it, and left the size that it was aimed at.
      */
-    long unclaimedAtMost(Side taker, int price, long others, long fellShortAtMicros) {
+    long unclaimedAtMost(Side taker, int price, long others) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
-        if (totals.surelyGone.reaches(cost)) {
-            return 0;
-        }
-        long size = others - totals.sizes.at(cost) + totals.doubtedSizes.at(cost);
-        for (Claim claim : timed) {
-            if (claim.changesAtMicros() > fellShortAtMicros) {
-                break;
-            }
-            boolean here = claim.totals.equals(totals) && claim.cost == cost;
-            size += here && claim.kind == Kind.AIMED && !claim.doubted ? claim.size : 0;
-        }
-        return Math.max(0, size);
+        long firm = totals.sizes.at(cost) - totals.left.at(cost) - totals.overtaking.at(cost);
+        long most = Math.min(
+                othersAtMost(taker, price, others) - firm,
+                others
+                        - totals.left.at(cost)
+                        + totals.doubtedSizes.at(cost)
+                        - totals.overtakingAndDoubted.at(cost)
+                        - firm);
+        return totals.gone.reaches(cost) ? 0 : Math.max(0, most);
     }
 
     /** Adds the claim to every index, or with a sign of -1 takes it out. It may change only while it is out. */
@@ -247,16 +309,15 @@ final class Claims {
         Totals totals = claim.totals;
         long size = sign * claim.size;
         totals.claims += sign;
-        if (claim.doubted) {
-            totals.doubts += sign;
-            totals.doubtedSizes.add(claim.cost, size);
+        if (claim.doubted || claim.overtaking) {
+            index(totals.doubts, claim, sign);
+            totals.doubtedSizes.add(claim.cost, claim.doubted ? size : 0);
+            totals.overtaking.add(claim.cost, claim.overtaking ? size : 0);
+            totals.overtakingAndDoubted.add(claim.cost, claim.doubted && claim.overtaking ? size : 0);
         }
         switch (claim.kind) {
             case UNSHOWN -> totals.unshown.add(claim.cost, sign);
-            case ALL -> {
-                totals.gone.add(claim.cost, sign);
-                totals.surelyGone.add(claim.cost, claim.doubted ? 0 : sign);
-            }
+            case ALL -> totals.gone.add(claim.cost, sign);
             case AIMED, TAKEN -> totals.sizes.add(claim.cost, size);
             case HELD, LEFT -> {
                 totals.sizes.add(claim.cost, size);
@@ -269,10 +330,16 @@ final class Claims {
                     .computeIfAbsent(claim.cost, cost -> new TreeMap<>())
                     .merge(claim.yieldsBelow, size, (old, more) -> old + more == 0 ? null : old + more);
         }
-        if (claim.changesAtMicros() != NEVER && sign > 0) {
-            timed.add(claim);
-        } else if (claim.changesAtMicros() != NEVER) {
-            timed.remove(claim);
+        if (claim.changesAtMicros() != NEVER) {
+            index(timed, claim, sign);
+        }
+    }
+
+    private static void index(NavigableSet<Claim> claims, Claim claim, int sign) {
+        if (sign > 0) {
+            claims.add(claim);
+        } else {
+            claims.remove(claim);
         }
     }
 

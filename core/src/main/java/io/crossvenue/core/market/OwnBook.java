@@ -226,19 +226,50 @@ public final class OwnBook {
         }
     }
 
-    /** Narrows the time of a taker's end, since it cannot have ended before it arrived. Call it before {@link #release}. */
-    public Moment afterArrival(String childId, Moment when) {
-        return claims == null ? when : when.notBefore(claims.earliestArrivalMicros(childId));
+    /** When a taker should meet the book, unless it is held up. It is null once the taker is released, or if another leader sent it. */
+    public @Nullable Moment arrival(String childId) {
+        return claims == null ? null : claims.arrival(childId);
     }
 
-    /** Ends the owner's claims, and returns whether any still stood. */
-    public boolean release(String owner) {
-        return claims != null && claims.release(owner);
+    /** Call it before the desk changes a level. What other firms have there now bounds the doubts that the change will cause. */
+    public void willChange(Side taker, int price, long displayed) {
+        claims().othersHave(
+                        taker,
+                        price,
+                        Math.max(0, claims().othersAtMost(taker, price, lessOwn(taker, price, displayed))));
+    }
+
+    /** Whether children have claimed all of a level that a taker could ever get. */
+    public boolean allClaimed(Side taker, int price, long displayed) {
+        return !meets(taker, price)
+                && freeSizeAtMost(taker, price, displayed) == 0
+                && freeSizeOnceReleased(taker, price, displayed) == 0;
+    }
+
+    private long lessOwn(Side taker, int price, long displayed) {
+        OwnLevel level = restingAt(taker.opposite(), price);
+        return displayed - (level == null ? 0 : level.total());
+    }
+
+    /** Whether any of the owner's claims has yet to end. */
+    public boolean stands(String owner) {
+        return claims != null && claims.stands(owner);
+    }
+
+    public void release(String owner) {
+        if (claims != null) {
+            claims.release(owner);
+        }
     }
 
     /** There was then nothing left for a taker at this price or better, whatever the feed still shows. */
-    public void markGone(Side taker, int price, Moment when) {
-        claims().mark(Claims.Kind.ALL, taker, price, 0, when);
+    public void markGone(Side taker, int price, long venueMicros) {
+        claims().mark(Claims.Kind.ALL, taker, price, 0, new Moment(venueMicros, true));
+    }
+
+    /** A taker with this price fell short then. A child with a bolder price may have overtaken it, and left what it had claimed. */
+    public void doubtOvertakers(Side taker, int price, long venueMicros) {
+        claims().doubtOvertakers(taker, price, venueMicros);
     }
 
     /** So much of a resting child then left the book. */
@@ -264,9 +295,14 @@ public final class OwnBook {
         return claims != null && claims.any(taker);
     }
 
-    /** If not, {@link #freeSizeAtMost} is {@link #freeSize} for a taker that has not fallen short here. */
+    /** If not, {@link #freeSizeAtMost} is {@link #freeSize}. */
     public boolean mayHaveDoubts(Side taker) {
-        return claims != null && claims.anyInDoubt(taker);
+        return doubtedSinceMicros(taker) != Claims.NEVER;
+    }
+
+    /** Since when the oldest doubt has stood, or {@link Long#MAX_VALUE}. */
+    public long doubtedSinceMicros(Side taker) {
+        return claims == null ? Claims.NEVER : claims.doubtedSinceMicros(taker);
     }
 
     /** What the claims leave of a level's size. */
@@ -285,14 +321,13 @@ public final class OwnBook {
         return held == 0 ? 0 : unclaimed(taker, price, othersSize(taker.opposite(), price, displayed) + held);
     }
 
-    /** The same as {@link #freeSize}, with all the size that is in doubt. {@link Claims#unclaimedAtMost} explains the time. */
-    public long freeSizeAtMost(Side taker, int price, long displayed, long fellShortAtMicros) {
+    /** The same as {@link #freeSize}, with all the size that is in doubt.*/
+    public long freeSizeAtMost(Side taker, int price, long displayed) {
         if (claims == null) {
             return freeSize(taker, price, displayed);
         }
-        OwnLevel level = restingAt(taker.opposite(), price);
-        long others = displayed - (level == null ? 0 : level.total());
-        return Math.min(displayed, claims.unclaimedAtMost(taker, price, others, fellShortAtMicros));
+        long others = lessOwn(taker, price, displayed);
+        return Math.min(displayed, claims.unclaimedAtMost(taker, price, others));
     }
 
     private Claims claims() {

@@ -162,7 +162,9 @@ class PayForSpeedTest {
         switch (delay) {
             case SESSION_DROPPED -> shard.a.drop();
             case SIZE_IN_DOUBT -> {
+                shard.a.asks(5_000, 200);
                 shard.buy(TimeInForce.IOC);
+                shard.a.asks(5_000, 100);
                 shard.waitMillis(1);
                 shard.a.feedCatchesUp();
             }

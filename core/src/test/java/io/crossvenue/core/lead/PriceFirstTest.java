@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import static io.crossvenue.core.lead.ScriptedVenue.fill;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -15,7 +14,6 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Status;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
@@ -74,21 +72,5 @@ class PriceFirstTest {
         assertThat(quote.legs()).extracting(Quote.Leg::venue).containsExactly("A");
         assertThat(shard.a.cancels).hasSize(1);
         assertThat(shard.b.orders).isEmpty();
-    }
-
-    @Test
-    void aLargeRemainderWaitsForTakenSizeToComeBackBeforeItGivesUp() {
-        shard.a.asks(5_000, 100);
-        long order = shard.submit(terms(BUY, 30_000, 5_200, IOC));
-        shard.waitMillis(30);
-
-        shard.a.reports(CANCELLED, 100, fill("x", 100));
-        shard.a.asks(5_000, 0);
-        shard.a.feedCatchesUp();
-        shard.waitMillis(265);
-        assertThat(shard.order(order).isFinal()).isFalse();
-        shard.waitMillis(10);
-
-        assertThat(shard.order(order).status()).isEqualTo(Status.CANCELLED);
     }
 }

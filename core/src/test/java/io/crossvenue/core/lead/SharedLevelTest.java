@@ -176,9 +176,11 @@ class SharedLevelTest {
         return shard.buy(TimeInForce.IOC);
     }
 
-    /** Its child goes to A, whose feed then reaches a time at which the child may or may not have traded. */
+    /** Its child goes to A for 100 of 200. The feed then shows 100, which may or may not be what the child has left. */
     private long buyInDoubt() {
+        shard.a.asks(5_000, 200);
         long order = shard.buy(TimeInForce.IOC);
+        shard.a.asks(5_000, 100);
         shard.a.feedCatchesUp();
         shard.waitMillis(1);
         return order;
@@ -208,24 +210,62 @@ class SharedLevelTest {
         assertThat(pricesOf(second)).containsExactly(5_000);
     }
 
-    /** With nothing else on offer the later order would end short, and otherwise it would pay more. */
-    @ParameterizedTest
-    @ValueSource(longs = {0, 100})
-    void itWaitsForTheEarlierOrdersSecondTryToo(long dearer) {
+    @Test
+    void anOrderThatFindsAllTheSizeClaimedWaitsAFewTripsForIt() {
         shard.a.asks(5_000, 100);
-        shard.b.asks(5_100, dearer);
-        long first = buyInDoubt();
+        long first = shard.buy(TimeInForce.IOC);
         long second = shard.buy(TimeInForce.IOC);
+        long third = shard.buy(TimeInForce.IOC);
         shard.a.reports(ChildState.REJECTED, 0);
-        shard.a.feedCatchesUp();
         shard.waitMillis(5);
         assertThat(pricesOf(first)).containsExactly(5_000, 5_000);
 
         shard.cancel(first);
         shard.a.reports(ChildState.REJECTED, 0);
-        shard.waitMillis(5);
+        shard.waitMillis(50);
 
         assertThat(pricesOf(second)).containsExactly(5_000);
+        assertThat(shard.order(third).isFinal()).isTrue();
+    }
+
+    @Test
+    void aLevelThatShowsNoLessThanWhenItWasClaimedIsNotInDoubt() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(1);
+        shard.a.feedCatchesUp();
+
+        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_100);
+    }
+
+    @Test
+    void norIsOneThatShowsOnlyAColleaguesUnacknowledgedChild() {
+        shard.b.asks(5_100, 100);
+        shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+        shard.a.asks(5_000, 100);
+
+        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_100);
+    }
+
+    @Test
+    void doubtsOverLaterChildrenDoNotKeepAnOrderWaiting() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        Terms sell = on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC));
+        shard.submit(sell);
+        long order = shard.buy(TimeInForce.IOC);
+        assertThat(pricesOf(order)).isEmpty();
+
+        for (int colleagues = 0; colleagues < 3; colleagues++) {
+            String earlier = shard.a.child().childId();
+            shard.waitMillis(5);
+            shard.a.feedCatchesUp();
+            shard.submit(sell);
+            shard.a.tells(earlier, ChildState.REJECTED);
+        }
+
+        assertThat(pricesOf(order)).containsExactly(5_100);
     }
 
     @Test
@@ -269,9 +309,10 @@ class SharedLevelTest {
     @CsvSource({"0, 5100", "100, 5000"})
     void noOrderWaitsForAnothersAcknowledgement(long leftOnA, int price) {
         TestShard none = new TestShard(Finality.NONE);
-        none.a.asks(5_000, 100);
+        none.a.asks(5_000, 200);
         none.b.asks(5_100, 100);
         none.buy(TimeInForce.IOC);
+        none.a.asks(5_000, 100);
         none.a.feedCatchesUp();
         long second = none.buy(TimeInForce.IOC);
         none.waitMillis(120);

@@ -48,6 +48,8 @@ class TradersChoiceTest {
         for (int i = 0; !shard.order(order).isFinal() && i < 100; i++) {
             shard.waitMillis(400);
             assertThat(shard.order(order).status()).isEqualTo(Status.WORKING);
+            shard.a.asks(5_000 - 100 * i, 0);
+            shard.a.asks(4_900 - 100 * i, 1);
             shard.a.feedCatchesUp();
             fillOne(i);
         }

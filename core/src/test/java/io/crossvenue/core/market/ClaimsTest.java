@@ -38,8 +38,8 @@ class ClaimsTest {
                         plain.add(new PlainClaims.Claim(owner, side, price, size, now + 2, until + 2));
                     }
                     case 3 -> {
-                        fast.markGone(side, price, when);
-                        plain.add(PlainClaims.Claim.past(side, price, PlainClaims.ALL, when));
+                        fast.markGone(side, price, until);
+                        plain.add(PlainClaims.Claim.past(side, price, PlainClaims.ALL, new Moment(until, true)));
                     }
                     case 4 -> {
                         fast.markTaken(side, price, Sizes.of(size), when);
@@ -53,15 +53,14 @@ class ClaimsTest {
                 }
                 fast.expireClaims(book.feed());
                 plain.caughtUp(book.feed().caughtUpMicros());
-                long fellShortAt = now + 3 - random.nextInt(10);
                 assertThat(fast.hasClaims(side)).as("seed %d", seed).isEqualTo(plain.any(side));
                 for (int level = 1; level <= 5; level++) {
                     assertThat(fast.unclaimed(side, level, 60_00))
                             .as("seed %d", seed)
-                            .isEqualTo(Sizes.of(plain.unclaimed(null, side, level, 60)));
-                    assertThat(fast.freeSizeAtMost(side, level, 60_00, fellShortAt))
+                            .isEqualTo(Sizes.of(plain.unclaimed(false, side, level, 60)));
+                    assertThat(fast.freeSizeAtMost(side, level, 60_00))
                             .as("seed %d", seed)
-                            .isEqualTo(Sizes.of(plain.unclaimed(fellShortAt, side, level, 60)));
+                            .isEqualTo(Sizes.of(plain.unclaimed(true, side, level, 60)));
                 }
             }
         }
@@ -85,8 +84,8 @@ class ClaimsTest {
     void aSweepDropsOnlyTheClaimsThatTheFeedHasCaughtUpWith() {
         VenueBooks feed = new Market(0, 1).feed("A");
         OwnBook book = new OwnOrders().on("A");
-        book.markGone(Side.BUY, 5, new Moment(10, true));
-        book.markGone(Side.SELL, 4, new Moment(11, true));
+        book.markGone(Side.BUY, 5, 10);
+        book.markGone(Side.SELL, 4, 11);
         feed.caughtUp(10);
 
         ClaimSweep sweep = new ClaimSweep();

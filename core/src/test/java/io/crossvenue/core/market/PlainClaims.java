@@ -35,13 +35,11 @@ final class PlainClaims {
         return claims.stream().anyMatch(claim -> claim.taker == taker);
     }
 
-    /** What is left of a displayed level. If a time is given, it includes what a taker that fell short then doubts. */
-    long unclaimed(Long fellShortAt, Side taker, int price, long displayed) {
+    /** What is left of a displayed level.*/
+    long unclaimed(boolean withDoubts, Side taker, int price, long displayed) {
         for (Claim claim : claims) {
             boolean covers = claim.size == ALL ? taker.cost(price) <= taker.cost(claim.price) : price == claim.price;
-            boolean doubted = fellShortAt != null
-                    && (caughtUpMicros >= claim.doubtedFromMicros
-                            || (!claim.owner.isEmpty() && fellShortAt >= claim.doubtedFromMicros));
+            boolean doubted = withDoubts && caughtUpMicros >= claim.doubtedFromMicros;
             if (claim.taker == taker && covers && !doubted && (displayed -= claim.size) <= 0) {
                 return 0;
             }

@@ -42,11 +42,18 @@ final class HeldSize {
         return bySide.getOrDefault(miss.side(), List.of()).stream()
                 .filter(holder -> holder.submit.t < Math.min(t, miss.submit().ackedAt) && holder.endedAt > t)
                 .filter(holder -> !holder.parent.id.equals(miss.parent().id))
-                .filter(holder ->
-                        miss.best().withinLimit(holder.submit) >= miss.best().fee())
+                .filter(holder -> couldTake(holder, miss))
                 .filter(holder -> actsSoonAfter(holder, t))
                 .mapToLong(holder -> unsent(holder, t))
                 .sum();
+    }
+
+    /** A fee that rounds down can let an order take a price in small bites, which only its children show. */
+    private static boolean couldTake(Holder holder, Miss miss) {
+        return miss.best().withinLimit(holder.submit) >= miss.best().fee()
+                || holder.parent.fills().stream()
+                        .anyMatch(fill -> fill.venue.equals(miss.side().venue())
+                                && fill.price == miss.best().price());
     }
 
     private static boolean actsSoonAfter(Holder holder, long t) {

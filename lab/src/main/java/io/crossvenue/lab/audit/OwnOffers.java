@@ -59,6 +59,15 @@ final class OwnOffers {
         return since != null && watched ? Math.max(0, since.others() - since.left()) : 0;
     }
 
+    /** Whether a child had joined the price so lately that the feed could not yet tell its size from other firms'. */
+    boolean justJoined(Miss miss, long t) {
+        return bySide.getOrDefault(miss.side(), List.of()).stream()
+                .map(Resting::child)
+                .anyMatch(child -> child.order.price == miss.best().price()
+                        && child.sentAt() <= t
+                        && child.sentAt() > t - miss.feedMicros());
+    }
+
     /** When the first child that had been resting within the order's limit was cancelled during its life; else never. */
     long firstLeftAt(Miss miss) {
         long first = Long.MAX_VALUE;

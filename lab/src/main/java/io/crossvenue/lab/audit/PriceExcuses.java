@@ -156,10 +156,10 @@ final class PriceExcuses {
                         && miss.side().reaches(child.price, miss.best().price()));
     }
 
-    /** A share waited for that book, and then did at least as well. It waited for a colleague, a child or a silent venue. */
+    /** A share waited for that book, and then did at least as well. It waited for a colleague, a child, a feed or a silent venue. */
     private long betteredAfterAWait(Miss miss, long t) {
         long lastDearerAt = dearerSentAt(miss).max().orElse(t);
-        long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1)
+        long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1) || own.justJoined(miss, t)
                 ? Long.MAX_VALUE
                 : failing(miss, lastDearerAt, t).mapToLong(Failure::size).sum();
         return Math.max(

@@ -31,6 +31,10 @@ class PriceCheckTest {
                 named("an earlier order came for only part of what a later one took", snatched(60, 5_008)),
                 named("birch had ignored too little to be waited for", birchIgnores(19, "0.50")),
                 named("a share did worse while birch was silent", birchIgnores(20, "0.52")),
+                named(
+                        "the feed had long shown the colleague that a share waited beside",
+                        waitsBesideAColleague(4_500, "0.50")),
+                named("a share did worse beside a new colleague", waitsBesideAColleague(4_950, "0.52")),
                 named("the order that held it came later", holds(pays("0.52"), 5_001, 100, "", 5_400)),
                 named("an earlier order could hold only part of it", holds(pays("0.52"), 4_950, 60, "", 5_400)),
                 named(
@@ -160,6 +164,8 @@ class PriceCheckTest {
                                 .venue(4_000, "birch", "withheld", "M-1", "")),
                 named("it paid what its trader allowed for speed", offer(paysForSpeed("0.01"), "0.50", 4_000, 6_000)),
                 named("a share waited while birch was silent, and then did better", birchIgnores(20, "0.50")),
+                named("a share waited for the feed to show a new colleague", waitsBesideAColleague(4_950, "0.50")),
+                named("an earlier order held the offer to take it in bites", heldForBites()),
                 named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
@@ -446,15 +452,37 @@ class PriceCheckTest {
 
     /** A colleague joins birch's 100 at 4,500. So much leaves that price, and other firms make it up. */
     private static RunRecords colleagueJoins(long left) {
-        String best =
-                "'contract':'C0','side':'sell','price':'0.50','size':100,'fee':'0.01','worstFee':'0.01','from':4000000,'others':100,'left':";
+        return colleagueJoins(pays("0.52"), 4_500, 100, left);
+    }
+
+    private static RunRecords waitsBesideAColleague(long joinedMs, String secondPrice) {
+        return colleagueJoins(pays("0.52", 50), joinedMs, 50, 0)
+                .child(5_007, "alder", "L-2", 50)
+                .fill(5_008, "alder", "L-2", 50, secondPrice, "0")
+                .done(5_008, "alder", "L-2", "filled")
+                .report(5_010, "L", "filled", 100);
+    }
+
+    /** Order N may pay only half a cent of fee. It takes one contract of birch's offer, on which the fee rounds to nothing. */
+    private static RunRecords heldForBites() {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .submit(4_950, "N", 100, IOC + ",'limit':'0.505'")
+                .ack(4_951, "N", "N")
+                .child(5_400, "birch", "N-1", 1)
+                .fill(5_401, "birch", "N-1", 1, "0.50", "0")
+                .done(5_401, "birch", "N-1", "filled")
+                .report(5_402, "N", "cancelled", 1);
+    }
+
+    private static RunRecords colleagueJoins(RunRecords records, long ms, long size, long left) {
+        String best = "'contract':'C0','side':'sell','price':'0.50','fee':'0.01','worstFee':'0.01','from':4000000,"
+                + "'size':%d,'others':%d,'left':%d".formatted(size, size, left);
         String keys = "'contract':'C0','side':'sell','size':5,'timeInForce':'gtc'";
-        return pays("0.52")
-                .line("venues/birch.jsonl", 6_000, "best", best + left)
-                .client(4_498, "submit", "'key':'M','limit':'0.40'," + keys)
-                .ack(4_499, "M", "M")
-                .venue(4_500, "birch", "order", "M-1", keys + ",'price':'0.50'")
-                .venue(4_501, "birch", "rest", "M-1", "")
+        return records.line("venues/birch.jsonl", 6_000, "best", best)
+                .client(ms - 2, "submit", "'key':'M','limit':'0.40'," + keys)
+                .ack(ms - 1, "M", "M")
+                .venue(ms, "birch", "order", "M-1", keys + ",'price':'0.50'")
+                .venue(ms + 1, "birch", "rest", "M-1", "")
                 .done(7_000, "birch", "M-1", "cancelled")
                 .report(7_001, "M", "cancelled", 0);
     }

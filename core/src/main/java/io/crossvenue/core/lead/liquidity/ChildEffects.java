@@ -22,12 +22,12 @@ public final class ChildEffects {
     }
 
     public void proposed(Order order, Child child) {
+        OwnBook book = willChange(order, child);
         liquidity.opened(order, child);
         liquidity.costs.proposed(order, child);
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);
-            OwnBook book = bookOf(order, child);
             book.joinsQueue(ours, listed.side(ours.side()).sizeAt(ours.price()));
             book.markUnshown(child.id(), ours, child.atRisk(), Long.MIN_VALUE);
         }
@@ -66,7 +66,12 @@ public final class ChildEffects {
         if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
             long size = after.filled() - before.filled();
             Own ours = Liquidity.ownChild(order, after);
-            markLeft(bookOf(order, after), ours, size, when, false);
+            markLeft(
+                    bookOf(order, after),
+                    ours,
+                    size,
+                    when,
+                    !bookOf(order, after).stands(after.id()));
             bookOf(order, after).reached(ours);
         }
     }
@@ -74,7 +79,7 @@ public final class ChildEffects {
     /** The feed may show that a resting child is smaller before its venue confirms that. */
     public void reducing(Order order, Child child, long toSize) {
         long less = child.intent().size() - toSize;
-        bookOf(order, child)
+        willChange(order, child)
                 .markUnshown(
                         shrinking(child),
                         Liquidity.ownChild(order, child),
@@ -84,15 +89,15 @@ public final class ChildEffects {
 
     public void reduced(Order order, Child before, Child after) {
         OwnBook book = bookOf(order, after);
-        book.release(shrinking(after));
         Moment byNow = new Moment(liquidity.gateway(after).firstArrivalMicros(), false);
         markLeft(book, Liquidity.ownChild(order, after), before.atRisk() - after.atRisk(), byNow, false);
+        book.release(shrinking(after));
     }
 
     /** The feed may show that a resting child has gone before its venue confirms the cancel. */
     public void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {
-            bookOf(order, child)
+            willChange(order, child)
                     .markUnshown(
                             leaving(child),
                             Liquidity.ownChild(order, child),
@@ -104,7 +109,8 @@ public final class ChildEffects {
     public void ended(Order order, Child child, Moment told) {
         Own ours = Liquidity.ownChild(order, child);
         OwnBook book = bookOf(order, child);
-        Moment when = ours.resting() ? told : book.afterArrival(child.id(), told);
+        Moment arrival = ours.resting() ? null : book.arrival(child.id());
+        Moment when = arrival == null ? told : told.notBefore(arrival.earliestMicros());
         if (ours.resting()) {
             leftBook(book, ours, child, when);
         } else if (child.itemised() == child.filled()) {
@@ -115,7 +121,13 @@ public final class ChildEffects {
         if (stoppedAtOwn(child)) {
             book.stoppedAtOwn(ours.side(), ours.price());
         } else if (!ours.resting() && child.state() == ChildState.CANCELLED) {
-            book.markGone(ours.side(), ours.price(), when);
+            // An answer does not say when the child ended. It is taken to have been on time, or size that is back since
+            // would be hidden.
+            long byMicros = when.exact() || arrival == null
+                    ? when.venueMicros()
+                    : Math.min(when.venueMicros(), arrival.venueMicros());
+            book.markGone(ours.side(), ours.price(), byMicros);
+            book.doubtOvertakers(ours.side(), ours.price(), when.venueMicros());
         }
         liquidity.closed(order, child);
         liquidity.costs.ended(order, child);
@@ -131,14 +143,12 @@ public final class ChildEffects {
     /** All the fills of a taker that has ended are known, so they take the place of its claims. Its end may have come first. */
     public void fillsKnown(Order order, Child taker, Moment when) {
         OwnBook book = bookOf(order, taker);
-        book.release(taker.id());
         markFills(book, order, taker, when);
+        book.release(taker.id());
     }
 
     private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
-        boolean shown = !book.release(child.id());
-        book.release(leaving(child));
-        book.release(shrinking(child));
+        boolean shown = !book.stands(child.id());
         long size = switch (child.state()) {
             case CANCELLED -> child.intent().size() - child.filled();
             case FILLED -> book.sizeOf(ours);
@@ -151,6 +161,9 @@ public final class ChildEffects {
                 size,
                 when,
                 shown && child.intent().leastSize() == child.intent().size());
+        book.release(child.id());
+        book.release(leaving(child));
+        book.release(shrinking(child));
     }
 
     /**
@@ -179,6 +192,20 @@ public final class ChildEffects {
                         timed ? new Moment(fill.venueAtMicros(), true) : when);
             }
         }
+    }
+
+    /** Notes what other firms have at the price of a resting child that is about to come, go or shrink. */
+    private OwnBook willChange(Order order, Child child) {
+        OwnBook book = bookOf(order, child);
+        Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
+        if (listed != null) {
+            Own ours = Liquidity.ownChild(order, child);
+            book.willChange(
+                    ours.side().opposite(),
+                    ours.price(),
+                    listed.side(ours.side()).sizeAt(ours.price()));
+        }
+        return book;
     }
 
     private static String leaving(Child child) {

@@ -299,10 +299,12 @@ public final class Liquidity {
 
     /** Claims the size that a child is aimed at. Later orders go on to the next best, and do not wait for its outcome. */
     public void reserveForChild(String childId, Order order, Offer leg) {
-        eachLevel(
-                order,
-                leg,
-                (price, size) -> own(leg.book()).claim(childId, order.terms().yesSide(), price, size));
+        eachLevel(order, leg, (price, size) -> {
+            Side side = order.terms().yesSide();
+            own(leg.book())
+                    .willChange(side, price, leg.book().side(side.opposite()).sizeAt(price));
+            own(leg.book()).claim(childId, side, price, size);
+        });
     }
 
     /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */

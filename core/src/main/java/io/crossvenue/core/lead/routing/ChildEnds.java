@@ -95,11 +95,11 @@ public final class ChildEnds {
         } else if (fellShort) {
             work.misses.missed(child, cost, time.nowNs());
         }
-        if (fellShort) {
-            work.misses.fellShort(child.venue(), venueMicros);
-        }
         // A venue's trouble must not use up an order's children.
         boolean trouble = refused || dropped || child.state() == ChildState.ABANDONED;
+        if (trouble || ChildEffects.stoppedAtOwn(child)) {
+            work.misses.mayHaveLeftSize(child.venue());
+        }
         if (trouble || isProgress(order, child)) {
             proposals.propose(new OrderEdit.RaiseChildCap(order.number(), ""));
         }

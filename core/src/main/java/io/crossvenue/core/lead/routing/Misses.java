@@ -2,8 +2,11 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Level;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The prices on each venue at which one order's takers have found nothing. A feed can show an offer that nobody can
@@ -17,7 +20,10 @@ final class Misses {
     private static final long NOTHING = Long.MIN_VALUE;
 
     private final Map<String, Miss> lastByVenue = new HashMap<>(0);
-    private final Map<String, Long> fellShortAtMicros = new HashMap<>(0);
+
+    /** The prices on each venue of which its children have claimed all that there was. */
+    private final Map<String, Set<Integer>> emptied = new HashMap<>(0);
+
     private long missedNs;
 
     /** Both prices are of YES, as costs, and stand for every better price too. */
@@ -31,13 +37,21 @@ final class Misses {
         missedNs = nowNs;
     }
 
-    /** A child found less than it came for, or nothing, at this time on its venue's clock. */
-    void fellShort(String venue, long venueMicros) {
-        fellShortAtMicros.put(venue, venueMicros);
+    void emptied(Level level) {
+        emptied.computeIfAbsent(level.venue(), first -> new HashSet<>(2)).add(level.price());
     }
 
-    long fellShortAtMicros(String venue) {
-        return fellShortAtMicros.getOrDefault(venue, NOTHING);
+    /** A child did not get to the size that it had claimed there. */
+    void mayHaveLeftSize(String venue) {
+        emptied.remove(venue);
+    }
+
+    boolean emptiedAny() {
+        return !emptied.isEmpty();
+    }
+
+    boolean hasEmptied(Level level) {
+        return emptied.getOrDefault(level.venue(), Set.of()).contains(level.price());
     }
 
     /** A fill at a dearer price says nothing for the one that was missed. */

@@ -155,7 +155,8 @@ final class Offers {
 
     private @Nullable Offer stale(Taker taker, Book book) {
         Side side = taker.side();
-        return justBroke(book) && !taker.terms().options().postOnly()
+        // Once the other venues have moved, the last prices say nothing of what this one has.
+        return justBroke(book) && !taker.terms().options().postOnly() && taker.movedAwayMicros() == 0
                 ? caps.trim(
                         taker,
                         Offer.of(
@@ -183,10 +184,9 @@ final class Offers {
         for (Book book : books(taker)) {
             OwnBook ours = liquidity.own(book);
             ours.expireClaims(book.feed());
-            boolean overtaken = taker.fellShortAtMicros(book) > book.feed().caughtUpMicros();
             boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
-                    || ((ours.mayHaveDoubts(taker.side()) || contested || overtaken)
+                    || ((ours.mayHaveDoubts(taker.side()) || contested)
                             && liquidity.showsWithinLimit(book, taker.terms()))) {
                 return true;
             }
@@ -236,6 +236,7 @@ final class Offers {
         OwnBook ours = liquidity.own(book);
         ours.expireClaims(book.feed());
         long missedThrough = taker.missedThrough(book);
+        boolean mayDoubt = mayDoubt(taker, book);
         return (price, shown) -> {
             if (side.cost(price) <= missedThrough) {
                 return 0;
@@ -244,13 +245,24 @@ final class Offers {
             if (free >= Math.min(shown, taker.size())) {
                 return free;
             }
+            // An order that may wait no more sends a child to find out, unless that could reach a colleague.
+            boolean hopeful = mayDoubt ? withDoubts : ours.restingAt(side.opposite(), price) == null;
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
             return Math.min(
                     shown,
-                    withDoubts
-                            ? ours.freeSizeAtMost(side, price, withYielded, taker.fellShortAtMicros(book))
-                            : ours.freeSize(side, price, withYielded));
+                    hopeful ? ours.freeSizeAtMost(side, price, withYielded) : ours.freeSize(side, price, withYielded));
         };
+    }
+
+    /** An order doubts a book only until the children that were out when it began are accounted for, so later ones cannot keep it waiting. */
+    private boolean mayDoubt(Taker taker, Book book) {
+        long doubtedNs = taker.work().waiting.doubtedNs(taker.nowNs());
+        if (doubtedNs == 0) {
+            return true;
+        }
+        long unsettledMicros =
+                Math.min(book.feed().caughtUpMicros(), liquidity.own(book).doubtedSinceMicros(taker.side()));
+        return unsettledMicros <= liquidity.gateway(book).firstArrivalMicros() - doubtedNs / 1_000;
     }
 
     /**

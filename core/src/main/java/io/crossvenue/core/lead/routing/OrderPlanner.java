@@ -5,7 +5,6 @@ import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
@@ -18,11 +17,6 @@ final class OrderPlanner {
     /** A remainder does not rest while children this young may still add to it. */
     static final long TAKER_AGE_NS = 100 * Time.MILLIS;
 
-    /** A remainder with nothing to take waits a millisecond for this much size, for taken size to come back. */
-    private static final long SIZE_PER_MILLISECOND = Sizes.of(50);
-
-    private static final long SECOND_LOOK_MILLIS_MAX = 300;
-
     /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
     private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
 
@@ -31,6 +25,7 @@ final class OrderPlanner {
     private final OrderScheduler scheduler;
     private final Offers offers;
     private final TakingPlanner taking;
+    private final Refills refills;
     private final MarketSurvey survey;
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
@@ -42,6 +37,7 @@ final class OrderPlanner {
             OrderScheduler scheduler,
             Offers offers,
             TakingPlanner taking,
+            Refills refills,
             MarketSurvey survey,
             RestingPlacement resting,
             ReservedPrices reserved,
@@ -51,6 +47,7 @@ final class OrderPlanner {
         this.scheduler = scheduler;
         this.offers = offers;
         this.taking = taking;
+        this.refills = refills;
         this.survey = survey;
         this.resting = resting;
         this.reserved = reserved;
@@ -60,7 +57,7 @@ final class OrderPlanner {
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {
         TakingPlan takes = takes(order, taker);
-        List<PlanStep> steps = new ArrayList<>(takes.steps);
+        List<PlanStep> steps = new ArrayList<>(refills.overdue(order, taker, takes) ? List.of() : takes.steps);
         long waiting = 0;
         long going = 0;
         for (PlanStep step : steps) {
@@ -112,9 +109,9 @@ final class OrderPlanner {
             if (liquidity.awaitsFeeds(order) || offers.hasSizeToAwait(taker)) {
                 steps.add(hidden);
             }
-        } else if (leftNs > 0 && anotherLookNs(order) > 0) {
+        } else if (leftNs > 0 && refills.leftNs(order, taker) > 0) {
             steps.add(new PlanStep.Wait(
-                    PlanStep.Reason.HIDDEN_SIZE, taker.size(), Math.min(leftNs, anotherLookNs(order))));
+                    PlanStep.Reason.HIDDEN_SIZE, taker.size(), Math.min(leftNs, refills.leftNs(order, taker))));
         } else if (leftNs > LAST_LOOK_NS && offers.hasSizeToAwait(taker)) {
             steps.add(new PlanStep.Wait(PlanStep.Reason.HIDDEN_SIZE, taker.size(), leftNs - LAST_LOOK_NS));
         } else if (order.unsettledChildren().stream()
@@ -127,13 +124,6 @@ final class OrderPlanner {
                                     taker.time().waitNs())
                             : new PlanStep.End(survey.shortfall(order, choice)));
         }
-    }
-
-    /** Taken size often comes back at once. Looking for it costs only time, so the larger the remainder, the longer. */
-    private long anotherLookNs(Order order) {
-        long ageMillis = Math.abs(proposals.atMicros() - order.createdAtMicros()) / 1_000;
-        long leftMillis = Math.min(SECOND_LOOK_MILLIS_MAX, order.free() / SIZE_PER_MILLISECOND) - ageMillis;
-        return leftMillis > 0 && (order.filled() > 0 || liquidity.awaitsFeeds(order)) ? leftMillis * Time.MILLIS : 0;
     }
 
     /** Whether none of the order's books is known, and one may soon be. */

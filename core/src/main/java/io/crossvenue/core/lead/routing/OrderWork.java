@@ -21,6 +21,10 @@ public final class OrderWork {
     /** In the round that shares the submit's entry: the plan from which its explanation was made. */
     @Nullable
     TakingPlan arrival;
+    /** Set while the order waits for size, or has gone to a far venue for it. */
+    @Nullable
+    RunningPrice market;
+
     /** Until when it claims size that it will take once its resting child is back, if it does. */
     public long movingUntilNs = NEVER;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */
@@ -64,6 +68,10 @@ public final class OrderWork {
     /** Whether the order waits for size that no book shows yet. */
     public static boolean patient(Terms terms) {
         return !terms.immediate() || terms.options().workForMillis() > 0;
+    }
+
+    long ageNs(long nowNs) {
+        return nowNs - beganNs;
     }
 
     /** A standing order ends by the wall clock, and an immediate one after a length of time. */

@@ -107,6 +107,10 @@ final class PayForSpeed {
         return parts;
     }
 
+    static boolean slow(long tripNs, long quickestNs) {
+        return (tripNs - SLOWER_NS) / 2 > quickestNs;
+    }
+
     /** The parts of the offers that need no wait. A colleague who must step aside costs one more trip. */
     private List<Offer> quick(Taker taker, List<Offer> sure) {
         Map<Book, Long> tripsNs = new HashMap<>();
@@ -121,8 +125,8 @@ final class PayForSpeed {
         List<Offer> quick = new ArrayList<>();
         for (Offer offer : sure) {
             Long tripNs = tripsNs.get(offer.book());
-            if (tripNs != null && tripNs <= 2 * quickestNs + SLOWER_NS) {
-                boolean whole = 2 * tripNs <= 2 * quickestNs + SLOWER_NS
+            if (tripNs != null && !slow(tripNs, quickestNs)) {
+                boolean whole = !slow(2 * tripNs, quickestNs)
                         || offers.inTheWay(taker, offer).isEmpty();
                 Offer part = whole ? offer : offers.inFront(taker, offer.book(), false);
                 if (part != null) {

@@ -52,6 +52,7 @@ public final class Routing implements Decisions.Decider {
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
+    private final Refills refills;
     private final WaitingOrders queued;
     private final SteppingAside aside;
     private final Tactics tactics;
@@ -80,6 +81,7 @@ public final class Routing implements Decisions.Decider {
         allowance = new ChildAllowance(proposals, tactics, events);
         ChildPlanner splitter = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
+        refills = new Refills(liquidity);
         queued = new WaitingOrders(liquidity, scheduler, time);
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
@@ -100,7 +102,8 @@ public final class Routing implements Decisions.Decider {
                 queued,
                 time,
                 events);
-        planner = new OrderPlanner(proposals, liquidity, scheduler, offers, taking, survey, resting, reserved, recalls);
+        planner = new OrderPlanner(
+                proposals, liquidity, scheduler, offers, taking, refills, survey, resting, reserved, recalls);
         ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
@@ -272,6 +275,12 @@ public final class Routing implements Decisions.Decider {
     /** Returns the waits that are left to begin. */
     private List<PlanStep.Wait> carryOut(Order order, OrderWork work, List<PlanStep> plan) {
         List<PlanStep.Wait> waiting = new ArrayList<>(0);
+        boolean slow = plan.stream().anyMatch(this::takesLong);
+        if (slow && work.market == null) {
+            work.market = new RunningPrice(liquidity, order);
+        } else if (!slow && !order.terms().immediate()) {
+            work.market = null;
+        }
         for (PlanStep step : plan) {
             if (step instanceof PlanStep.Take take) {
                 take(order, work, take);
@@ -285,10 +294,17 @@ public final class Routing implements Decisions.Decider {
             } else if (step instanceof PlanStep.Unplaced unplaced) {
                 holds.unplaced(order, work, unplaced.why());
             } else {
+                refills.endedShort(order, work.ageNs(time.nowNs()));
                 stop(order, ((PlanStep.End) step).why());
             }
         }
         return waiting;
+    }
+
+    private boolean takesLong(PlanStep step) {
+        return step instanceof PlanStep.Take take
+                ? PayForSpeed.slow(liquidity.gateway(take.leg().book()).timing().roundTripNs(0.5), 0)
+                : step instanceof PlanStep.Wait wait && !wait.wanted().isEmpty();
     }
 
     private void take(Order order, OrderWork work, PlanStep.Take take) {
@@ -297,6 +313,7 @@ public final class Routing implements Decisions.Decider {
                 order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false, take.paidForSpeedMicros());
         if (child != null) {
             liquidity.reserveForChild(child.id(), order, leg);
+            refills.claimed(order, work, leg);
         }
     }
 

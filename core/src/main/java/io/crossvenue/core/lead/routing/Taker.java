@@ -37,9 +37,9 @@ record Taker(
         return work.misses.hiddenThrough(book.venue(), nowNs);
     }
 
-    /** When its last child on the book found too little, on the venue's clock, or {@link Long#MIN_VALUE}. */
-    long fellShortAtMicros(Book book) {
-        return work.misses.fellShortAtMicros(book.venue());
+    /** How far the market has moved away since the order began to wait, or sent a child to a far venue. */
+    long movedAwayMicros() {
+        return work.market == null ? 0 : work.market.movedAwayMicros();
     }
 
     /** Its place among the orders that wait for a venue. */

@@ -15,7 +15,7 @@ final class TakingPlanner {
     private final Offers offers;
     private final Colleagues colleagues;
     private final ChildPlanner splitter;
-    private final LastRound lastRound;
+    private final RiskyOffers risks;
     private final PayForSpeed speed;
 
     TakingPlanner(
@@ -24,7 +24,7 @@ final class TakingPlanner {
         this.offers = offers;
         this.colleagues = colleagues;
         this.splitter = splitter;
-        lastRound = new LastRound(liquidity);
+        risks = new RiskyOffers(liquidity);
         speed = new PayForSpeed(proposals, liquidity, offers, splitter);
     }
 
@@ -71,7 +71,7 @@ final class TakingPlanner {
     private ChildPlanner.Round round(Taker taker, List<Offer> sure) {
         Terms terms = taker.terms();
         Order order = taker.order();
-        List<Offer> risky = order == null ? List.of() : lastRound.risky(order, taker.time(), sure);
+        List<Offer> risky = order == null ? List.of() : risks.among(order, taker, sure);
         if (!risky.isEmpty()) {
             List<Offer> safe = sure.stream()
                     .filter(offer -> Offer.on(offer.book(), risky) == null)
@@ -80,15 +80,15 @@ final class TakingPlanner {
             legs.addAll(splitter.split(risky, terms, taker.size() - Offer.size(legs)));
             return ChildPlanner.Round.of(legs);
         }
-        ChildPlanner.Round round = splitter.round(sure, atMost(taker), terms, taker.size());
+        ChildPlanner.Round round = splitter.round(sure, atMost(taker, sure), terms, taker.size());
         return round.doubtful() == 0 || doubtNs(taker, round.fallback()) > 0
                 ? round
                 : ChildPlanner.Round.of(splitter.split(sure, terms, taker.size()));
     }
 
     /** The offers if every doubt turns out well for the order. It is empty if there is none that it would wait for. */
-    private List<Offer> atMost(Taker taker) {
-        if (doubtNs(taker, List.of()) <= 0 || !offers.mayHaveDoubts(taker)) {
+    private List<Offer> atMost(Taker taker, List<Offer> sure) {
+        if (doubtNs(taker, List.of()) <= 0 || !offers.mayHaveDoubts(taker) || risks.runsAway(taker, sure)) {
             return List.of();
         }
         List<Offer> atMost = new ArrayList<>(colleagues.choose(taker, true).offers());

@@ -49,7 +49,11 @@ final class Waiting {
 
     /** How much longer it may go on doubting. */
     long doubtsLeftNs(long nowNs) {
-        return doubtsSinceNs == OrderWork.NEVER ? DOUBTS_NS : doubtsSinceNs + DOUBTS_NS - nowNs;
+        return DOUBTS_NS - doubtedNs(nowNs);
+    }
+
+    long doubtedNs(long nowNs) {
+        return doubtsSinceNs == OrderWork.NEVER ? 0 : nowNs - doubtsSinceNs;
     }
 
     /** How long a share of it has waited. */

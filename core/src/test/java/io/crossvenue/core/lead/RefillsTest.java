@@ -1,0 +1,86 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.TimeInForce;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An immediate order takes all that A offers at 0.50, and wants more. */
+class RefillsTest {
+    private final TestShard shard = new TestShard(Finality.ORDERED);
+
+    @ParameterizedTest
+    @CsvSource({
+        "100, 30000, 5200, 1",
+        "1250, 30000, 5200, 113",
+        "5000, 6000, 5200, 18",
+        "5000, 6000, 5500, 72",
+        "50000, 300000, 5200, 450"
+    })
+    void itWaitsLongerTheMoreItCanWin(long shown, long size, int limit, long millis) {
+        assertThat(lifeMillis(sweep(shown, size, limit))).isEqualTo(millis);
+    }
+
+    @Test
+    void ordersStopWaitingInAMarketWhereNothingComesBack() {
+        for (int i = 0; i < 250; i++) {
+            lifeMillis(sweep(500_000, 2_000_000, 5_200));
+        }
+
+        assertThat(lifeMillis(sweep(5_000, 30_000, 5_200))).isLessThan(5);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 10, 3", "500, 10, 2", "500, 30000, 3"})
+    void onceItsTimeIsUpItGoesBackOnlyForEnoughToCompleteIt(long millis, long refill, int children) {
+        sweep(5_000, 30_000, 5_200);
+        shard.a.asks(5_000, 10);
+        shard.waitMillis(millis);
+        assertThat(shard.a.orders).hasSize(2);
+
+        shard.a.asks(5_000, refill);
+        fillsAndTheFeedShowsIt();
+
+        assertThat(shard.a.orders).hasSize(children);
+    }
+
+    @Test
+    void aRejectedChildIsSentAgainHoweverLate() {
+        shard.a.asks(5_000, 10);
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(500);
+
+        shard.a.reports(ChildState.REJECTED, 0);
+
+        assertThat(shard.a.orders).hasSize(2);
+    }
+
+    private long sweep(long shown, long size, int limit) {
+        shard.a.asks(5_000, shown);
+        long order = shard.submit(terms(Side.BUY, size, limit, TimeInForce.IOC));
+        shard.a.asks(5_000, 0);
+        fillsAndTheFeedShowsIt();
+        return order;
+    }
+
+    private void fillsAndTheFeedShowsIt() {
+        long size = Sizes.whole(shard.a.child().sizeHundredths());
+        shard.a.feedCatchesUp();
+        shard.a.reports(ChildState.FILLED, size, ScriptedVenue.fill("x" + shard.a.orders.size(), size));
+    }
+
+    private long lifeMillis(long order) {
+        long millis = 0;
+        for (; !shard.order(order).isFinal(); millis++) {
+            shard.waitMillis(1);
+        }
+        return millis;
+    }
+}
