@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FixPort {
     private static final Logger LOG = LoggerFactory.getLogger(FixPort.class);
-    private static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(500);
+    private static final long PROBE_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** Long enough for an engine that was logged out to try this port, and find it shut. */
     private static final long TURN_AWAY_NS = TimeUnit.SECONDS.toNanos(3);
