@@ -107,9 +107,11 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Compiling, and the class archive](compiling.md)
 - [What the fixes since 0.3.0 cost](cost-of-correctness.md)
 - [Laying data out for the collector](data-layout.md)
+- [Dismissing repeats](dismissing-repeats.md)
 - [Figures of 0.3.0](figures-of-0.3.0.md)
 - [Floods that fed themselves](floods.md)
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
+- [Levelling off past the limit](levelling-off.md)
 - [Mass expiries, kill switches and floods of fills](large-jobs.md)
 - [The rival: a PostgreSQL outbox](outbox.md)
 - [Overload](overload.md)

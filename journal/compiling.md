@@ -89,3 +89,25 @@ With the heap untouched it took 5.1 to 7.4 s, and 8 to 12 s to normal, on the qu
 
 On the slowest machine, two outages failed their audits with `fill-after-expiry`: the leader's turns lasted over 200 ms, and it sent new orders while expiries waited.
 Since expiries have had [slices of their own](time-budget.md), two outages as badly behind have passed.
+
+## The defaults again
+
+A long, warm run had shown the JVM's defaults to be 16% cheaper for each order. So six sets of options each got one run on twelve quiet AMD EPYC cores, with JDK 17, at `569898de`. None was audited.
+`order-path.yaml` had three shards, and rose to 10,000 a second in 20 s. The other run was the peak, with two kills of the leader and then one of all.
+
+| Routers | Refused in `order-path`'s first 50 s | Its p99 at the end, ms | p99 through the kills, ms | Their gaps, ms | First acknowledgement after the outage, s |
+|---|--:|--:|--:|--:|--:|
+| As in 0.4.0: reports every 2^17 calls, rare branches kept | 140,425 | 975 | 274 | 98, 77 | 7.3 |
+| Reports every 2^13, and less refining of cards | 54,825 | 668 | 261 | 71, 71 | 6.9 |
+| **That, without rare branches** | 14,797 | 83 | 182 | 69, 79 | 6.0 |
+| The same at 2^15 | 25,605 | 457 | 280 | 64, 89 | 5.5 |
+| At 2^13, with the default inlining and three compilers | 68,832 | 832 | 263 | 71, 52 | 6.7 |
+| All defaults, with four compilers | 94,452 | 410 | 402 | 83, 78 | 8.4 |
+
+**The defaults lose for as long as a run lasts.** With one optimiser they kept it busy for over 65 s. They also had the worst cold start, with a p99 of 1.9 s against 0.3 for 0.4.0's options and 0.4 for those chosen.
+We had believed that keeping rare branches cost nothing and shortened takeovers. Here it only cost. A router that runs for days may still gain from the default inlining, which was not measured.
+
+The load has the same options, and is no longer niced. Venues now optimise their hottest code too: at 6,000 a second they took 1.1 to 1.2 cores after 35 s, against 1.5, and up to 0.8 more while they compiled.
+
+**`outage` misses its target of 6 s by far.** On these twelve cores the two best rows were normal after 14 s, and the others not within that. A restart is a chain of about 1.3 s of processor time with no large part.
+Then a cold leader takes about 1,250 orders a second, while 667 keep coming and over 3,000 are waiting. To be normal in 6 s it would have to take over twice as many. The FIX port now looks for a leader every 100 ms, where 500 held a third of the traders back.

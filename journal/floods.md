@@ -118,6 +118,8 @@ normal within 1 s with it (`repeatInFlood=false`: refusals 10 / 1,562, audit cle
 
 ## Left
 
+The first and the last of these were taken up in [Levelling off](levelling-off.md) and [Dismissing repeats](dismissing-repeats.md).
+
 - Only a leader declares a flood. If API threads fill first, as they may with many shards, orders wait in sockets and no window narrows.
 - Refusals for the venues' message limits, the log and memory still fall on all traders alike.
 - A FIX order in doubt is repeated by its router until it is taken or stale, so a few enter seconds late.

@@ -1,6 +1,6 @@
 # A flood of clients that queue and repeat outlasts its cause
 
-**Still open.** One part is fixed. [A second attempt](#a-second-attempt-dismissing-repeats) drained the backlog with no wrong answer, but was not proved in time and is not in the code.
+**Fixed** by [dismissing repeats](../dismissing-repeats.md) and [a cheaper refusal](../levelling-off.md). This page has the cause, and the attempts that came before those.
 
 **Found by** testers of the docs and of clients' records. `flood.yaml` with `orders.dropAfterMs=null` fails the audit with `late-final` and `not-final`. `flood-queued.yaml` is that scenario.
 
@@ -93,7 +93,7 @@ An outage puts orders in doubt too. With TLS and everything on 7 cores, one powe
 ## Tests
 
 The simulator puts no price on work, so `FloodModel` runs the real `Throttle` and `OrderQueue` with modelled clients, at the rates of the 5-core runs.
-`FloodsEndTest.aFloodOfClientsThatQueueEndsThoughTheyHaveLostPatience` is expected to fail, with 90,185 orders open. Its two controls pass: clients that drop, and fronts that refuse before the clients lose patience.
+`FloodsEndTest.aFloodOfClientsThatQueueEndsThoughTheyHaveLostPatience` failed, with 90,185 orders open. Its two controls pass: clients that drop, and fronts that refuse before the clients lose patience.
 A fix would have to add its final refusal to the model.
 
 A tester's flood still breaks [the promise on overload](../../docs/scale.md#overload): refusals went on for 40 s after it. On 9 cores, one amendment also got a 503 for being held up. On 5 cores, one batch of cancels had no answer in 6 s, and a child filled 0.35 s after its expiry.

@@ -1,0 +1,48 @@
+# Dismissing repeats
+
+## The problem
+
+A client repeats an order in doubt until it has a final answer. Without an `enterBy`, the only final answer was to take the order. So a flood that left 200,000 orders in doubt
+kept a shard overloaded for minutes, and `flood-queued.yaml` [failed its audit](bugs/f7-floods-of-clients-that-queue.md) on nine cores. A quicker refusal only moves the rate at which that happens.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Save each repeat as a cancelled order | Tried before. It costs most of an order, and never passed at the full rate. |
+| Refuse orders with no `enterBy` in a flood, with a 422 | Not built. The client stops, but its order is still in doubt. |
+| Make every refusal in a flood final | Not built. A program that sends an id again after a 429, as the docs allow, would always get 410. |
+| Let a desk require `enterBy` | Built, as the limit `enterWithinMs`. It helps only the desks that set it. |
+| **Save the fingerprints of ids that are refused again after 5 s, and answer 410** | Chosen. |
+
+A client that follows the docs waits 5 s for an answer, so a repeat that late is the mark of an order in doubt.
+
+## Why the answer is true
+
+- The ledger refuses a submit whose fingerprint it has, so no copy can enter later, under any leader. The 410 waits for that command to commit.
+- The leader dismisses only an id that is neither in its ledger nor in the archive's filter, and none after a loss of history.
+- Two ids with one fingerprint do no harm to the truth: the second is refused, and told that it never entered. A third of the bits come from the trader's name, so nobody can aim at a colleague's id.
+- The fingerprints are kept as long as orders are. When the 2 million places are full, repeats get 429 as before. Dropping the oldest would have made a 410 untrue.
+
+A repeat may come through any router, so fronts tell the leader of all their refusals, in batches. Its table of first refusals is only a cache. A new leader starts with none, which puts dismissals off by 5 s.
+
+## Measured
+
+`flood-queued.yaml` on nine cores of a machine whose load average was 20 to 70, so the processes got five to seven. One run a row. The audit allows 30 s after the traffic.
+
+| | Elections | Open 30 s after the traffic | Audit |
+|---|--:|--:|---|
+| Before | 0 | 77,003 | 4,948 `late-final`, 1,182 `not-final` |
+| Dismissals alone | 2 | 6,671 | 908 and 30 |
+| With [the other changes](levelling-off.md), and no elections under load | 0 | None, from 5 s on | Clean |
+
+On six crowded cores, with dismissals and no elections but before the cheaper refusal, it had 886 `late-final`. So enough starvation still outlasts the audit's 30 s: clients send each order
+two or three times before it is dismissed, and must have the cores to do so.
+
+In `FloodsEndTest`'s model the open orders fell from 90,185 to none.
+
+## What failed
+
+- **A table with one place for each id** left 1,451 open in the model. Two ids that shared a place pushed each other out for ever. Eight places mended it.
+- **Waiting for the leader's verdict as soon as one overdue repeat was seen.** A refusal that waits holds its client's connection, so in one run refusals fell from 40,000 a second to 26,000 as the waiting began.
+  A router's own repeats of FIX orders were enough to begin it. Refusals now wait only while a tenth of them are overdue.
