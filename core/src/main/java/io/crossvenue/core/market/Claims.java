@@ -131,7 +131,9 @@ final class Claims {
         totals(taker).othersBefore.put(taker.cost(price), size);
     }
 
-    /**
+    void forgetOthers(Side taker, int price) { totals(taker).othersBefore.remove(taker.cost(price)); }
+
+/**
      * The most that other firms can have at a price. Size beyond what they were last seen to have would be new, and no
      * order waits for that.
      *
@@ -224,10 +226,7 @@ final class Claims {
                 claim.ended = true;
                 count(claim, -1);
                 ended(claim, 0);
-            } else if (claim.kind == Kind.AIMED) {
-                // The level may have been seen again since the claim lapsed, so its trade must not count as gone twice.
-                claim.totals.othersBefore.remove(claim.cost);
-            }
+            }  
         }
     }
 

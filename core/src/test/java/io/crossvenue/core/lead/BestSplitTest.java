@@ -36,7 +36,7 @@ class BestSplitTest {
 
     @Test
     void takersGetTheMostSizeAtTheLeastCost() {
-        assertThat(IntStream.concat(IntStream.range(0, 220), IntStream.of(4366, 4585))
+        assertThat(IntStream.concat(IntStream.range(0, 220), IntStream.of(4303, 4366, 4585))
                         .mapToObj(seed -> new Trial(seed).shortfall()))
                 .filteredOn(shortfall -> !shortfall.isEmpty())
                 .isEmpty();
