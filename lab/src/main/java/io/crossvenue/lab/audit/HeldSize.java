@@ -66,8 +66,10 @@ final class HeldSize {
         long size = holder.submit.size;
         for (Child child : holder.parent.children) {
             if (child.sentAt() <= t) {
-                boolean back = (child.done != null && child.done.t <= t) || comingBack(holder, child, t);
-                size -= back ? filledBy(child, t) : child.size;
+                if (comingBack(holder, child, t)) {
+// It goes on holding until it hears that the child has filled instead.
+size -= filledBy(child, t - run.venue(child.order.venue).roundTripMicros());
+} else { size -= child.done != null && child.done.t <= t ? filledBy(child, t) : child.size; }
             }
         }
         return Math.max(0, size);
