@@ -131,9 +131,11 @@ final class Claims {
         totals(taker).othersBefore.put(taker.cost(price), size);
     }
 
-    void forgetOthers(Side taker, int price) { totals(taker).othersBefore.remove(taker.cost(price)); }
+    void forgetOthers(Side taker, int price) {
+        totals(taker).othersBefore.remove(taker.cost(price));
+    }
 
-/**
+    /**
      * The most that other firms can have at a price. Size beyond what they were last seen to have would be new, and no
      * order waits for that.
      *
@@ -226,7 +228,7 @@ final class Claims {
                 claim.ended = true;
                 count(claim, -1);
                 ended(claim, 0);
-            }  
+            }
         }
     }
 

@@ -278,10 +278,11 @@ public final class OwnBook {
     }
 
     /** The child then took so much. Call it before the child is released. */
-public void markTaken(String childId, Side taker, int price, long size, Moment when) {
-if (!stands(childId)) {
-// The level may have been seen again since the claim lapsed, so this trade must not count as gone twice.
-claims().forgetOthers(taker, price); }
+    public void markTaken(String childId, Side taker, int price, long size, Moment when) {
+        if (!stands(childId)) {
+            // The level may have been seen again since the claim lapsed, so this trade must not count as gone twice.
+            claims().forgetOthers(taker, price);
+        }
         claims().mark(Claims.Kind.TAKEN, taker, price, size, when);
     }
 

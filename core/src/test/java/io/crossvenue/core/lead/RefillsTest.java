@@ -3,11 +3,13 @@ package io.crossvenue.core.lead;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.TimeInForce;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,6 +51,15 @@ class RefillsTest {
         fillsAndTheFeedShowsIt();
 
         assertThat(shard.a.orders).hasSize(children);
+    }
+
+    @Test
+    void whatItWouldPayForSpeedComesOffThatWorth() {
+        shard.change(new DeskChange.PutTraders(
+                List.of(shard.ledger.desk().trader("T").withPayForSpeed(300))));
+
+        assertThat(lifeMillis(sweep(5_000, 6_000, 5_500))).isEqualTo(18);
+        assertThat(lifeMillis(sweep(50_000, 300_000, 5_200))).isZero();
     }
 
     @Test

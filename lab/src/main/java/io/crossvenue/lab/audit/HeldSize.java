@@ -67,9 +67,11 @@ final class HeldSize {
         for (Child child : holder.parent.children) {
             if (child.sentAt() <= t) {
                 if (comingBack(holder, child, t)) {
-// It goes on holding until it hears that the child has filled instead.
-size -= filledBy(child, t - run.venue(child.order.venue).roundTripMicros());
-} else { size -= child.done != null && child.done.t <= t ? filledBy(child, t) : child.size; }
+                    // It goes on holding until it hears that the child has filled instead.
+                    size -= filledBy(child, t - run.venue(child.order.venue).roundTripMicros());
+                } else {
+                    size -= child.done != null && child.done.t <= t ? filledBy(child, t) : child.size;
+                }
             }
         }
         return Math.max(0, size);

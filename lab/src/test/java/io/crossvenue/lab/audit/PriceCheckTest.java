@@ -36,7 +36,7 @@ class PriceCheckTest {
                         waitsBesideAColleague(4_500, "0.50")),
                 named("a share did worse beside a new colleague", waitsBesideAColleague(4_950, "0.52")),
                 named("the order that was coming back for it had long filled", comesBack(4_800)),
-named("the order that held it came later", holds(pays("0.52"), 5_001, 100, "", 5_400)),
+                named("the order that held it came later", holds(pays("0.52"), 5_001, 100, "", 5_400)),
                 named("an earlier order could hold only part of it", holds(pays("0.52"), 4_950, 60, "", 5_400)),
                 named(
                         "an earlier order's venues left birch out",
@@ -168,7 +168,7 @@ named("the order that held it came later", holds(pays("0.52"), 5_001, 100, "", 5
                 named("a share waited for the feed to show a new colleague", waitsBesideAColleague(4_950, "0.50")),
                 named("an earlier order held the offer to take it in bites", heldForBites()),
                 named("an earlier order was coming back for it, and had yet to hear of its fill", comesBack(4_950)),
-named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
+                named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000, 6_000)),
                 named(
                         "birch lost its child",
                         offer(unfilled(IOC), "0.50", 4_000, 6_000)
@@ -497,12 +497,22 @@ named("it had one round", offer(unfilled(IOC + ",'workForMs':0"), "0.50", 4_000,
         return records.venue(5_100, "birch", "answered", "N-1", "");
     }
 
-/** Order N rests on cedar, whose round trip is 100 ms. Its cancel loses to a fill. */
-private static RunRecords comesBack(long filledMs) {
- return offer(pays("0.52"), "0.50", 4_000, 6_000)
-  .line("venues/cedar.jsonl", 0, "state", "'finality':'ordered','expiry':'none','roundTripMicros':100000")
-  .submit(4_000, "N", 100, "'timeInForce':'gtc'").ack(4_001, "N", "N")
-  .venue(4_002, "cedar", "order", "N-1", "'contract':'C0','side':'buy','size':100,'timeInForce':'gtc','price':'0.49'")
-  .venue(4_003, "cedar", "rest", "N-1", "").venue(filledMs - 10, "cedar", "cancelRead", "N-1", "")
-  .fill(filledMs, "cedar", "N-1", 100, "0.49", "0").done(filledMs, "cedar", "N-1", "filled").report(5_020, "N", "filled", 100); }
+    /** Order N rests on cedar, whose round trip is 100 ms. Its cancel loses to a fill. */
+    private static RunRecords comesBack(long filledMs) {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .line("venues/cedar.jsonl", 0, "state", "'finality':'ordered','expiry':'none','roundTripMicros':100000")
+                .submit(4_000, "N", 100, "'timeInForce':'gtc'")
+                .ack(4_001, "N", "N")
+                .venue(
+                        4_002,
+                        "cedar",
+                        "order",
+                        "N-1",
+                        "'contract':'C0','side':'buy','size':100,'timeInForce':'gtc','price':'0.49'")
+                .venue(4_003, "cedar", "rest", "N-1", "")
+                .venue(filledMs - 10, "cedar", "cancelRead", "N-1", "")
+                .fill(filledMs, "cedar", "N-1", 100, "0.49", "0")
+                .done(filledMs, "cedar", "N-1", "filled")
+                .report(5_020, "N", "filled", 100);
+    }
 }

@@ -185,7 +185,8 @@ public final class ChildEffects {
             if (fill.childId().equals(child.id())) {
                 left -= fill.size();
                 boolean timed = fill.venueAtMicros() != 0 && fill.venueAtMicros() <= when.venueMicros();
-                book.markTaken(child.id(), 
+                book.markTaken(
+                        child.id(),
                         order.terms().yesSide(),
                         order.terms().outcome().price(fill.price(), Outcome.YES),
                         fill.size(),

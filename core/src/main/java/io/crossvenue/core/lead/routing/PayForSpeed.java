@@ -50,8 +50,7 @@ final class PayForSpeed {
 
     /** @param round what the order would do if it paid nothing */
     Swap swap(Taker taker, List<Offer> sure, ChildPlanner.Round round) {
-        Trader trader = proposals.ledger().desk().trader(taker.trader());
-        int price = taker.terms().options().payForSpeedOr(trader == null ? 0 : trader.payForSpeed());
+        int price = price(proposals, taker);
         if (price == 0) {
             return Swap.NONE;
         }
@@ -105,6 +104,12 @@ final class PayForSpeed {
         }
         parts.sort(Comparator.comparingLong(Part::costMicros));
         return parts;
+    }
+
+    /** The order's own, or else its trader's default. */
+    static int price(Proposals proposals, Taker taker) {
+        Trader trader = proposals.ledger().desk().trader(taker.trader());
+        return taker.terms().options().payForSpeedOr(trader == null ? 0 : trader.payForSpeed());
     }
 
     static boolean slow(long tripNs, long quickestNs) {

@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -33,21 +34,23 @@ final class Refills {
     /** A first child that found next to nothing must not make a market seem to refill without end. */
     private static final double RETURNS_MAX = 8;
 
+    private final Proposals proposals;
     private final Liquidity liquidity;
 
     /** How many times taken size has come back, for each longest wait. A new leader assumes twice. */
     private double returns = 2;
 
-    Refills(Liquidity liquidity) {
+    Refills(Proposals proposals, Liquidity liquidity) {
+        this.proposals = proposals;
         this.liquidity = liquidity;
     }
 
     /** How much longer the order goes on. It is 0 or less once it should end. */
     long leftNs(Order order, Taker taker) {
-        return waitNs(order) - taker.work().ageNs(taker.nowNs());
+        return waitNs(order, taker) - taker.work().ageNs(taker.nowNs());
     }
 
-    private long waitNs(Order order) {
+    private long waitNs(Order order, Taker taker) {
         if (order.filled() == 0) {
             // Other orders have just claimed all that there is, and a few trips will tell whether they get it.
             boolean contested = liquidity.books(order).stream()
@@ -59,7 +62,8 @@ final class Refills {
         long depth = depth(order);
         long winnable = Math.min(terms.size() - depth, (long) (returns * (double) depth));
         long savedEach = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT - order.averageNetMicros());
-        long worthMicros = Sizes.totalMicros(Math.max(0, savedEach) + FILL_EACH_MICROS, winnable);
+        long waitCostsEach = PayForSpeed.price(proposals, taker) * Dollars.MICROS_PER_PRICE_UNIT;
+        long worthMicros = Sizes.totalMicros(Math.max(0, savedEach + FILL_EACH_MICROS - waitCostsEach), winnable);
         double share = Math.min(1, (double) worthMicros / WORTH_MOST_MICROS);
         return (long) (share * share * WAIT_MAX_NS);
     }

@@ -81,7 +81,7 @@ public final class Routing implements Decisions.Decider {
         allowance = new ChildAllowance(proposals, tactics, events);
         ChildPlanner splitter = new ChildPlanner(tactics);
         effects = new ChildEffects(liquidity);
-        refills = new Refills(liquidity);
+        refills = new Refills(proposals, liquidity);
         queued = new WaitingOrders(liquidity, scheduler, time);
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
