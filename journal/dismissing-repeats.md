@@ -35,8 +35,9 @@ A repeat may come through any router, so fronts tell the leader of all their ref
 | Before | 0 | 77,003 | 4,948 `late-final`, 1,182 `not-final` |
 | Dismissals alone | 2 | 6,671 | 908 and 30 |
 | With [the other changes](levelling-off.md), and no elections under load | 0 | None, from 5 s on | Clean |
+| The same with the audit trail, and another seed | 0 | None, from 5 s on | Clean |
 
-On six crowded cores, with dismissals and no elections but before the cheaper refusal, it had 886 `late-final`. So enough starvation still outlasts the audit's 30 s: clients send each order
+On six crowded cores, with dismissals and no elections but before the cheaper refusal, it had 886 `late-final`. With everything, on six cores of which it got four, it had 4,258, and the lead moved twice for its speed. The load was then 1.3 s late itself. So enough starvation still outlasts the audit's 30 s: clients send each order
 two or three times before it is dismissed, and must have the cores to do so.
 
 In `FloodsEndTest`'s model the open orders fell from 90,185 to none.

@@ -45,10 +45,23 @@ Twelve quiet AMD EPYC cores for everything, at `569898de`, with the compiler's o
 
 Clients that try every router queue in their own connections, and took about 5 s to work that off. The aim was 3 s.
 
+One audited run, at `1d5bece5` on 11 crowded cores, offered 18,000 a second for 30 s, from clients that try every router. Those cores had refused some orders at 7,000 while still cold.
+It took about 7,400 a second, with no election and a clean audit, and acknowledgements were normal 2 s afterwards. Its best rate was not measured.
+
 ## Cancels
 
 A front refused its 40,001st cancel, a FIX session its 10,001st, and a leader a trader's 20,001st waiting cancel-all. Each is now bounded by waiting. Batches take turns once 1,000 cancels are under way on a thread,
 and a FIX session stops reading. A full line of cancel-alls merges those with one selection, and refuses only one that selects no open order. The price is that a FIX message behind 10,000 unanswered cancels waits too.
+
+Beside 60,000 cancels, another trader's longest time with no acknowledgement was 0.2 s, in one run.
+
+## Each call, old and new
+
+About 45 calls over HTTP, FIX and the command line were timed on one router of 0.4.0 and one of this release, side by side on five crowded cores. The full desk had 30,000 contracts, 18,000 traders and 20,000 resting orders.
+On the empty desk no call was clearly slower. On the full one that held for traders' HTTP calls. Its operators' and FIX calls met a burst of other work, so they show nothing.
+
+The worst gap was `admin` and `positions` on the command line, at 0.65 to 1.0 s where `book` took 0.4. They ran without the class archive, and now take 0.5 to 0.7 s.
+The slowest HTTP call was the desk's positions by trader, at 190 ms. A cancel-all takes 21 ms by design, so that what follows it is dated clearly later.
 
 ## Looked at, and left
 
