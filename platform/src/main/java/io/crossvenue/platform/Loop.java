@@ -31,15 +31,23 @@ public interface Loop extends Executor {
     /** The same for a step that wraps another. The kind is that one's class, and so tells where in the code it was made. */
     void inSlices(Class<?> kind, BooleanSupplier step);
 
-    /**
-     * Asks that a turn which has had work be followed by the next no sooner than this after its start, so that more input
-     * shares each turn. Timers may be as much later. It is 0 at first, and any thread may set it.
-     */
-    default void napBetweenTurns(long ns) {}
+    /** From now on the loop rests after each turn that had work, for as long as this says. Any thread may call it. */
+    default void restBetweenTurns(Rest rest) {}
 
     /** A number that grows while this thread computes, and stands still while it is blocked. Any thread may ask. */
     default long workDone() {
         return 0;
+    }
+
+    /**
+     * Spaces out a busy loop's turns, so that more input shares each. Input and timers wait for the end of a rest. There is
+     * no rest after a turn that set a timer with no delay, since that stands for work left over.
+     */
+    interface Rest {
+        Rest NONE = turnBeganNs -> 0;
+
+        /** The least time from the start of the turn that is ending to the next. It is asked on the loop. */
+        long turnNs(long turnBeganNs);
     }
 
     /** A task that has not run yet. */

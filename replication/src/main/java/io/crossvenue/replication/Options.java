@@ -18,8 +18,17 @@ public record Options(
         int segmentBytes,
         Duration electionTimeout,
         boolean sync,
-        @Nullable Path lastingWitnessDir) {
-    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null);
+        @Nullable Path lastingWitnessDir, Gathering gathering) {
+    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null, new Gathering(3_000_000, 100));
+
+    /**
+     * How a busy leader spaces the messages that no commit waits for: entries to a follower beyond the majority, and news of
+     * commits. Each costs the follower a wake-up, and entries cost it a sync too.
+     *
+     * @param gapNs the least mean time between two of a kind to one follower
+     * @param burst how many may go at once after a quiet time, so that a quiet desk waits for nothing
+     */
+    public record Gathering(long gapNs, int burst) {}
 
     public Options {
         if (snapshotEntries < 10 || segmentBytes < 1024 || electionTimeout.toMillis() < 20) {
@@ -29,22 +38,26 @@ public record Options(
     }
 
     public Options withSnapshotEntries(int entries) {
-        return new Options(entries, segmentBytes, electionTimeout, sync, lastingWitnessDir);
+        return new Options(entries, segmentBytes, electionTimeout, sync, lastingWitnessDir, gathering);
     }
 
     public Options withSegmentBytes(int bytes) {
-        return new Options(snapshotEntries, bytes, electionTimeout, sync, lastingWitnessDir);
+        return new Options(snapshotEntries, bytes, electionTimeout, sync, lastingWitnessDir, gathering);
     }
 
     public Options withElectionTimeout(Duration timeout) {
-        return new Options(snapshotEntries, segmentBytes, timeout, sync, lastingWitnessDir);
+        return new Options(snapshotEntries, segmentBytes, timeout, sync, lastingWitnessDir, gathering);
     }
 
     public Options withLastingWitnessDir(@Nullable Path folder) {
-        return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, folder);
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, folder, gathering);
+    }
+
+    public Options withGathering(Gathering pace) {
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, sync, lastingWitnessDir, pace);
     }
 
     public Options withSync(boolean synced) {
-        return new Options(snapshotEntries, segmentBytes, electionTimeout, synced, lastingWitnessDir);
+        return new Options(snapshotEntries, segmentBytes, electionTimeout, synced, lastingWitnessDir, gathering);
     }
 }

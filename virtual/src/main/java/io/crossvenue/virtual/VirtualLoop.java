@@ -27,7 +27,8 @@ final class VirtualLoop implements Loop {
     private final Deque<Runnable> ready = new ArrayDeque<>();
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
     private final TimeBudget budget = new TimeBudget(this);
-    private long napNs;
+    private Rest rest = Rest.NONE;
+    private boolean workLeft;
     private long tasksRun;
     private long computesUntilNs;
     private boolean wakeDue;
@@ -68,6 +69,7 @@ final class VirtualLoop implements Loop {
         ScheduledEvent event =
                 world.at(world.nowNs() + Math.min(Math.max(delayNs, TIMER_MIN_NS), Long.MAX_VALUE / 2), this, task);
         event.timer = true;
+        workLeft |= delayNs <= 0;
         return event;
     }
 
@@ -77,8 +79,8 @@ final class VirtualLoop implements Loop {
     }
 
     @Override
-    public void napBetweenTurns(long ns) {
-        napNs = ns;
+    public void restBetweenTurns(Rest newRest) {
+        rest = newRest;
     }
 
     @Override
@@ -137,7 +139,7 @@ final class VirtualLoop implements Loop {
                 ready.remove().run();
                 tasksRun++;
                 if (ready.isEmpty()) {
-                    busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + napNs + process.waitForProcessorNs());
+                    endTurn();
                 }
             }
         } catch (Throwable e) {
@@ -148,6 +150,12 @@ final class VirtualLoop implements Loop {
         if (process.runnable()) {
             wake();
         }
+    }
+
+    private void endTurn() {
+        long restNs = workLeft ? 0 : rest.turnNs(process.originNs + world.horizonNs());
+        workLeft = false;
+        busyUntilNs = Math.max(busyUntilNs, world.horizonNs() + restNs + process.waitForProcessorNs());
     }
 
     private static boolean isTimer(Runnable task) {

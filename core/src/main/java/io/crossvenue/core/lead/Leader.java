@@ -95,7 +95,8 @@ public final class Leader {
     private Iterator<Order> toInherit = Collections.emptyIterator();
     private Iterator<Order> toWatch = toInherit;
     private boolean inheritedMany;
-    private boolean pressing;
+    private boolean sendsAChild;
+    private boolean endsAnOrder;
 
     /** Takes over from a ledger that holds every entry of earlier terms. */
     public Leader(
@@ -276,15 +277,19 @@ public final class Leader {
     }
 
     /**
-     * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child or end
-     * an order. The others are not urgent, so they may share the next log entry.
+     * Decides for orders that something has happened to, and leaves any beyond a bound to a later turn. Returns whether the commands so far send a child.
      */
     public boolean decide() {
         if (!inheriting()) {
             killSwitches.follow();
         }
         decisions.make(routing);
-        return pressing;
+        return sendsAChild;
+    }
+
+    /** Whether the commands so far end an order. */
+    public boolean endsAnOrder() {
+        return endsAnOrder;
     }
 
     public boolean hasCommands() {
@@ -294,7 +299,8 @@ public final class Leader {
     /** Hands over the commands so far, oldest first. */
     public List<CommandBatch> nextEntries() {
         decide();
-        pressing = false;
+        sendsAChild = false;
+        endsAnOrder = false;
         return proposals.take();
     }
 
@@ -405,7 +411,7 @@ public final class Leader {
     private final class Changes implements Ledger.Listener {
         @Override
         public void changed(Order order) {
-            pressing |= order.isFinal();
+            endsAnOrder |= order.isFinal();
             restingOrders.follow(order);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
@@ -415,7 +421,7 @@ public final class Leader {
 
         @Override
         public void accepted(Order order) {
-            pressing = true;
+            sendsAChild = true;
         }
 
         @Override

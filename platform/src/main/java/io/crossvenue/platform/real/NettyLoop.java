@@ -21,7 +21,7 @@ final class NettyLoop implements Loop {
 
     private final RealHost host;
     private final EventLoop eventLoop;
-    private final Naps naps;
+    private final Rests rests;
     private final TimeBudget budget = new TimeBudget(this);
     /** 0 until the thread has started. */
     private volatile long threadId;
@@ -29,7 +29,7 @@ final class NettyLoop implements Loop {
     NettyLoop(RealHost host, EventLoop eventLoop) {
         this.host = host;
         this.eventLoop = eventLoop;
-        naps = new Naps((SingleThreadEventLoop) eventLoop);
+        rests = new Rests((SingleThreadEventLoop) eventLoop);
         execute(() -> threadId = Thread.currentThread().getId());
     }
 
@@ -58,6 +58,9 @@ final class NettyLoop implements Loop {
 
     @Override
     public Timer schedule(long delayNs, Runnable task) {
+        if (delayNs <= 0) {
+            rests.workLeft();
+        }
         try {
             Future<?> scheduled = eventLoop.schedule(guarded(task), delayNs, TimeUnit.NANOSECONDS);
             return () -> scheduled.cancel(false);
@@ -73,8 +76,8 @@ final class NettyLoop implements Loop {
     }
 
     @Override
-    public void napBetweenTurns(long ns) {
-        naps.spaceTurnsBy(ns);
+    public void restBetweenTurns(Rest rest) {
+        rests.follow(rest);
     }
 
     @Override
@@ -100,7 +103,7 @@ final class NettyLoop implements Loop {
 
     void run(Runnable task) {
         if (!eventLoop.isShuttingDown()) {
-            naps.working();
+            rests.working();
             host.guard(task);
         }
     }

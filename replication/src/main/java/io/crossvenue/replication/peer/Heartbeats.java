@@ -69,7 +69,7 @@ public final class Heartbeats {
 
     private void beat() {
         loop.schedule(beatNs(), this::beat);
-        strain.look(loop.nowNs());
+        strain.look(loop.nowNs(), beatNs());
         for (End end : ends.values()) {
             end.beat();
         }

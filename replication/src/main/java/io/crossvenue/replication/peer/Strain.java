@@ -54,9 +54,10 @@ public final class Strain {
         othersNs.put(router, Math.min(strainNs, MAX_NS));
     }
 
-    /** Call it before each heartbeat. */
-    void look(long nowNs) {
-        long lateNs = 0;
+    /** Call it before each heartbeat. That thread has next to no work, so if it is late itself, the machine is full. */
+    void look(long nowNs, long everyNs) {
+        long ownLateNs = nowNs - lookedAtNs - everyNs - USUAL_LATENESS_NS;
+        long lateNs = ownLateNs > LOOK_MAX_NS ? 0 : Math.max(0, ownLateNs);
         for (Watch shard : shards.values()) {
             lateNs = Math.max(lateNs, shard.workedLateNs(nowNs));
         }
@@ -70,24 +71,27 @@ public final class Strain {
         private final Loop loop;
         private volatile long dueNs;
         private boolean late;
-        private long lateSinceNs;
+        private long countedToNs;
         private long workThen;
 
         Watch(Loop loop, long dueNs) {
             this.loop = loop;
             this.dueNs = dueNs;
+ countedToNs = dueNs;
         }
 
         /** The time since the thread was seen to be late, once it has done some work. Each span is given once. */
         long workedLateNs(long nowNs) {
             long spanNs = 0;
             if (late && loop.workDone() != workThen) {
-                late = false;
-                spanNs = nowNs - lateSinceNs;
+ late = false;
+ spanNs = nowNs - countedToNs;
+ countedToNs = nowNs;
             }
-            if (!late && nowNs - dueNs > USUAL_LATENESS_NS) {
+            long lateNs = nowNs - dueNs - USUAL_LATENESS_NS;
+ if (!late && lateNs > 0) {
                 late = true;
-                lateSinceNs = nowNs;
+                countedToNs = nowNs - Math.min(lateNs, nowNs - countedToNs);
                 workThen = loop.workDone();
             }
             return spanNs;

@@ -10,10 +10,12 @@ import java.util.Deque;
 import java.util.List;
 
 /**
- * Streams the leader's log to one follower. New entries leave at once, whatever is still unanswered, up to a window. After
+ * Streams the leader's log to one follower. New entries leave when {@link FollowerPace} says, whatever is still unanswered, up to a window. After
  * a mismatch it sends no entries until the follower has confirmed where its log stands.
  */
 final class FollowerReplicator {
+    static final long NOTHING_HELD = Long.MAX_VALUE;
+
     private static final int MESSAGE_BYTES = 256 << 10;
     private static final int WINDOW_BYTES = 4 << 20;
     private static final int WINDOW_MESSAGES = 2048;
@@ -27,13 +29,17 @@ final class FollowerReplicator {
     private final Snapshots snapshots;
     private final int follower;
     private final LastHeard lastAnswer;
+ private final SendPace entryPace;
+ private final SendPace commitPace;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private long unansweredBytes;
     private long nextIndex;
     private boolean probing;
+ private boolean catchingUp;
     private long flow = 1;
     private long queryRoundSent;
     private long commitIndexSent;
+    
     private int silentBeats;
 
     private record Sent(long lastIndex, int bytes) {}
@@ -47,6 +53,8 @@ final class FollowerReplicator {
         this.follower = follower;
         this.lastAnswer = new LastHeard(group.loop());
         this.nextIndex = node.last().index();
+        entryPace = new SendPace(group.options().gathering(), group.loop().nowNs());
+ commitPace = new SendPace(group.options().gathering(), group.loop().nowNs());
     }
 
     int follower() {
@@ -79,7 +87,34 @@ final class FollowerReplicator {
         heartbeat();
     }
 
-    void pump() {
+    long matchIndex() {
+        return node.matchIndex(follower);
+    }
+
+    /**
+     * Sends what is new. Returns how soon it must be called again for what it has held back, or {@link #NOTHING_HELD}.
+     *
+     * @param needed whether the next commit is expected to wait for this follower
+     */
+    long pump(boolean needed, long nowNs) {
+        long heldNs = needed || !mayGather() ? 0 : entryPace.waitNs(nowNs);
+        if (heldNs <= 0) {
+            sendNew(nowNs);
+ catchingUp = nextIndex <= node.last().index();
+        }
+        if (queryRoundSent < node.queryRound()) {
+            heartbeat();
+        }
+        return heldNs > 0 ? heldNs : tellCommit(nowNs);
+    }
+
+    /** A snapshot keeps a tenth of its entries for followers. One that lacked more would have to fetch the snapshot. */
+    private boolean mayGather() {
+        long lastIndex = node.last().index();
+        return !catchingUp && nextIndex <= lastIndex && lastIndex - matchIndex() < group.options().snapshotEntries() / 20;
+    }
+
+    private void sendNew(long nowNs) {
         for (int sent = 0;
                 sent < MESSAGES_AT_ONCE
                         && !probing
@@ -93,22 +128,26 @@ final class FollowerReplicator {
                 heartbeat();
             } else {
                 sendEntries(base);
-            }
-        }
-        if (queryRoundSent < node.queryRound()) {
-            heartbeat();
-        }
-        tellCommit();
+ entryPace.sent(nowNs);
+}
+}
     }
 
-    /** A follower shows traders what it has applied, so it does not wait for the next entry to hear of a commit. */
-    private void tellCommit() {
+    /** A follower shows traders what it has applied, so it is told of a commit even if no entry comes to carry the news. */
+    private long tellCommit(long nowNs) {
         long index = Math.min(node.commitIndex(), nextIndex - 1);
         Position committed = probing || index <= commitIndexSent ? null : node.positionAt(index);
-        if (committed != null) {
-            commitIndexSent = index;
-            links.send(follower, new ReplicaMessage.Committed(committed));
+        if (committed == null) {
+            return NOTHING_HELD;
         }
+        long heldNs = commitPace.waitNs(nowNs);
+        if (heldNs > 0) {
+            return heldNs;
+        }
+        commitPace.sent(nowNs);
+        commitIndexSent = index;
+        links.send(follower, new ReplicaMessage.Committed(committed));
+        return NOTHING_HELD;
     }
 
     void answered(ReplicaMessage.Appended answer) {

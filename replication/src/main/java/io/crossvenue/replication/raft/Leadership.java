@@ -35,6 +35,7 @@ final class Leadership {
     private final Snapshots snapshots;
     private final IntUnaryOperator fitness;
     private final int term;
+    private final FollowerPace pace;
     private final Map<Integer, FollowerReplicator> feeders = new LinkedHashMap<>();
     private List<Integer> successors = List.of();
     private boolean serving;
@@ -61,6 +62,11 @@ final class Leadership {
         this.snapshots = snapshots;
         this.fitness = fitness;
         this.term = node.term();
+        this.pace = new FollowerPace(group, () -> {
+ if (!isOver()) {
+ feed();
+ }
+ });
         this.commitIndexAtBeat = node.last().index();
         regroup();
     }
@@ -71,6 +77,7 @@ final class Leadership {
         group.others()
                 .forEach(router -> feeders.computeIfAbsent(
                         router, added -> new FollowerReplicator(group, node, links, snapshots, added)));
+        pace.regroup(feeders.values());
         if (successor != null && !group.isPeer(successor.follower())) {
             stepDown(ReplicationEvent.HANDED_OVER, "its successor has moved away");
         }
@@ -149,7 +156,7 @@ final class Leadership {
 
     /** Sends what is new, and ends a handover once the successor has everything and it has all been applied here. */
     void pump() {
-        feeders.values().forEach(FollowerReplicator::pump);
+        feed();
         Position last = node.last();
         if (successor != null && applier.applied().equals(last) && successor.hasReached(last.index())) {
             links.send(successor.follower(), new ReplicaMessage.TakeOver(term, last));
@@ -174,6 +181,11 @@ final class Leadership {
             handOver(router -> true); // If no follower keeps up either, an election would not help.
         }
         commitIndexAtBeat = Math.max(commitIndexAtBeat, node.commitIndex());
+    }
+
+    private void feed() {
+        boolean ownDiskLags = node.syncedIndex() < node.commitIndex();
+        pace.pump(successor != null || ownDiskLags);
     }
 
     boolean hearsMajority() {

@@ -212,6 +212,11 @@ final class MicroRaftNode {
         return state.leaderState().querySequenceNumber(true);
     }
 
+    /** How far the leader's own disk has synced this term's entries. */
+    long syncedIndex() {
+        return state.leaderState().flushedLogIndex();
+    }
+
     long matchIndex(int follower) {
         return state.leaderState().getFollowerState(new RaftMember(follower)).matchIndex();
     }

@@ -50,7 +50,6 @@ final class HeldShard {
         this.stores = stores;
         self = context.settings().membership().self();
         loop = context.host().newLoop("shard-" + number);
-        context.load().pace(loop);
     }
 
     /** Call it on the loop, once the cluster's identity is known. */

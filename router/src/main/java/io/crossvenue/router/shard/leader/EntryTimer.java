@@ -9,7 +9,7 @@ final class EntryTimer {
     static final long NEWS_HOLD_NS = 3 * Time.MILLIS;
 
     private final Time time;
-    private final LongSupplier gapNs;
+    private final RouterLoad load;
     private final Runnable propose;
     private Time.Alarm alarm = Time.Alarm.NONE;
     private boolean waiting;
@@ -19,14 +19,16 @@ final class EntryTimer {
     /** The most that the commands at hand can wait for. */
     enum Urgency {
         NEWS,
-        /** Someone waits for them. They keep the gap between entries, which is 0 on a quiet router. */
+        /** They end an order, and nothing is to leave for a venue. */
+        END,
+        /** A child or an answer waits for them. They leave at the end of the cycle, which is 0 on a quiet router. */
         AWAITED,
         CANCEL
     }
 
-    EntryTimer(Time time, LongSupplier gapNs, Runnable propose) {
+    EntryTimer(Time time, RouterLoad load, Runnable propose) {
         this.time = time;
-        this.gapNs = gapNs;
+        this.load = load;
         this.propose = propose;
         proposedNs = time.nowNs() - NEWS_HOLD_NS;
     }
@@ -36,7 +38,8 @@ final class EntryTimer {
         long nowNs = time.nowNs();
         long delayNs = switch (urgency) {
             case NEWS -> NEWS_HOLD_NS;
-            case AWAITED -> proposedNs + gapNs.getAsLong() - nowNs;
+            case END -> Math.max(load.endHoldNs(), cycleLeftNs(nowNs));
+ case AWAITED -> cycleLeftNs(nowNs);
             case CANCEL -> 0;
         };
         if (delayNs <= 0) {
@@ -47,6 +50,16 @@ final class EntryTimer {
             dueNs = nowNs + delayNs;
             alarm = time.after(delayNs, this::fire);
         }
+    }
+
+    /** The least time from this turn to the next, for a leader that awaits no commit. One turn falls on the cycle's end. */
+    long turnNs(long turnBeganNs) {
+        long leftNs = cycleLeftNs(turnBeganNs);
+        return leftNs > 0 ? Math.min(leftNs, load.turnNs()) : 0;
+    }
+
+    private long cycleLeftNs(long atNs) {
+        return proposedNs + load.cycleNs() - atNs;
     }
 
     private void fire() {

@@ -85,7 +85,7 @@ public final class LeaderTerm implements LeaderListener, Time {
         this.replica = replica;
         shard = committed.ids().shard();
         clock = context.clock().ofShard(shard);
-        entryTimer = new EntryTimer(this, context.load()::gapNs, this::propose);
+        entryTimer = new EntryTimer(this, context.load(), this::propose);
         limits = new LimitSharing(
                 context.limits(),
                 this,
@@ -102,6 +102,7 @@ public final class LeaderTerm implements LeaderListener, Time {
     /** This replica has won the term, and has applied every entry of earlier ones. */
     public void begin(long won) {
         number = won;
+        loop.restBetweenTurns(this::turnNs);
         leader.begin(won);
         stopAlerting = context.adapterFaults().alertThrough((venue, text) -> execute(() -> alert(venue, text)));
     }
@@ -249,6 +250,7 @@ public final class LeaderTerm implements LeaderListener, Time {
 
     public void end() {
         over = true;
+        loop.restBetweenTurns(Loop.Rest.NONE);
         stopAlerting.run();
         leader.close();
         limits.close();
@@ -303,6 +305,11 @@ public final class LeaderTerm implements LeaderListener, Time {
         loop.inSlices(step.getClass(), () -> !over && step.getAsBoolean());
     }
 
+    /** Children wait for each commit, so the leader does not rest while one is under way. Nor does a follower, ever. */
+    private long turnNs(long turnBeganNs) {
+        return inFlight.isEmpty() ? entryTimer.turnNs(turnBeganNs) : 0;
+    }
+
     private void flush() {
         if (leader.inheriting()) {
             flushing = false; // The last turn of inheriting asks again.
@@ -313,6 +320,8 @@ public final class LeaderTerm implements LeaderListener, Time {
             entryTimer.want(EntryTimer.Urgency.CANCEL);
         } else if (awaited) {
             entryTimer.want(EntryTimer.Urgency.AWAITED);
+        } else if (leader.endsAnOrder()) {
+            entryTimer.want(EntryTimer.Urgency.END);
         } else if (leader.hasCommands()) {
             entryTimer.want(EntryTimer.Urgency.NEWS);
         }

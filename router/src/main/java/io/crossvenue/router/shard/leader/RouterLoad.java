@@ -19,8 +19,8 @@ public final class RouterLoad {
     private final Loop control;
     private final Batching batching;
     private final LongAdder orders = new LongAdder();
-    private final List<Loop> napping = new CopyOnWriteArrayList<>();
-    private volatile long gapNs;
+    private volatile long cycleNs;
+    private volatile long endHoldNs;
     private double perSec;
 
     public RouterLoad(Loop control, Batching batching) {
@@ -34,13 +34,21 @@ public final class RouterLoad {
         orders.add(newOrders);
     }
 
-    /** From now on the loop naps while the router is busy. */
+    /** From now on the loop rests between turns while the router is busy. */
     public void pace(Loop loop) {
-        napping.add(loop);
+        loop.restBetweenTurns(turnBeganNs -> turnNs());
     }
 
-    long gapNs() {
-        return gapNs;
+    long cycleNs() {
+        return cycleNs;
+    }
+
+    long turnNs() {
+        return cycleNs / batching.turnsInCycle();
+    }
+
+    long endHoldNs() {
+        return endHoldNs;
     }
 
     private void sampleLater() {
@@ -49,8 +57,8 @@ public final class RouterLoad {
             double sample = orders.sumThenReset() * 1e9 / (control.nowNs() - sinceNs);
             // A replay of the log is far faster than any load, and must not be remembered for long.
             perSec += WEIGHT * (Math.min(sample, 2.0 * batching.busyPerSec()) - perSec);
-            gapNs = batching.gapNs(perSec);
-            napping.forEach(loop -> loop.napBetweenTurns(batching.napNs(perSec)));
+            cycleNs = batching.cycleNs(perSec);
+            endHoldNs = batching.endHoldNs(perSec);
             sampleLater();
         });
     }

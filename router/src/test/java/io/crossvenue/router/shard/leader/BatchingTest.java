@@ -17,7 +17,7 @@ class BatchingTest {
     private final Loop loop = world.machine("router").start().newLoop("shard");
     private final RouterLoad load = new RouterLoad(loop, Batching.DEFAULT);
     private final List<Long> entriesNs = new ArrayList<>();
-    private final EntryTimer timer = new EntryTimer(new LoopTime(loop), load::gapNs, () -> entriesNs.add(loop.nowNs()));
+    private final EntryTimer timer = new EntryTimer(new LoopTime(loop), load, () -> entriesNs.add(loop.nowNs()));
 
     @Test
     void theDesksPeakAndItsBurstsWaitForNothing() {
@@ -25,19 +25,19 @@ class BatchingTest {
         load.count(100);
         world.runFor(Duration.ofMillis(50));
 
-        assertThat(load.gapNs()).isZero();
+        assertThat(load.cycleNs()).isZero();
         want(Urgency.AWAITED, Urgency.AWAITED);
         assertThat(entriesNs).hasSize(2);
     }
 
     @Test
-    void theGapGrowsWithTheLoadAndGoesWithIt() {
+    void theCycleGrowsWithTheLoadAndGoesWithIt() {
         trade(3_000, 2_000);
-        assertThat(load.gapNs()).isBetween(1L, Batching.DEFAULT.gapMaxNs() / 2);
+        assertThat(load.cycleNs()).isBetween(1L, Batching.DEFAULT.cycleMaxNs() / 2);
         trade(20_000, 500);
-        assertThat(load.gapNs()).isEqualTo(Batching.DEFAULT.gapMaxNs());
+        assertThat(load.cycleNs()).isEqualTo(Batching.DEFAULT.cycleMaxNs());
         trade(0, 700);
-        assertThat(load.gapNs()).isZero();
+        assertThat(load.cycleNs()).isZero();
     }
 
     @Test
@@ -48,7 +48,7 @@ class BatchingTest {
         assertThat(entriesNs).hasSize(1);
         world.runFor(Duration.ofMillis(10));
         assertThat(entriesNs).hasSize(2);
-        assertThat(entriesNs.get(1) - entriesNs.get(0)).isEqualTo(Batching.DEFAULT.gapMaxNs());
+        assertThat(entriesNs.get(1) - entriesNs.get(0)).isEqualTo(Batching.DEFAULT.cycleMaxNs());
 
         want(Urgency.AWAITED, Urgency.AWAITED, Urgency.CANCEL);
         assertThat(entriesNs).hasSize(4);
@@ -64,12 +64,43 @@ class BatchingTest {
 
         for (int i = 0; i < 100; i++) {
             loop.execute(() -> turnsNs.add(loop.nowNs()));
-            world.runFor(Duration.ofNanos(Batching.DEFAULT.napMaxNs() / 10));
+            world.runFor(Duration.ofNanos(load.turnNs() / 10));
         }
         world.runFor(Duration.ofMillis(1));
 
         assertThat(turnsNs).hasSize(100);
         assertThat(turnsNs.stream().distinct()).hasSizeBetween(10, 12);
+    }
+
+    @Test
+    void atThePeakAnOrdersEndSharesTheNextChildsEntryOrLeavesAfterItsHold() {
+        trade(700, 2_000);
+
+        want(Urgency.END);
+        assertThat(entriesNs).isEmpty();
+        want(Urgency.AWAITED, Urgency.END);
+        world.runFor(Duration.ofMillis(10));
+
+        assertThat(entriesNs).hasSize(2);
+        assertThat(entriesNs.get(1) - entriesNs.get(0)).isBetween(1_000_000L, 2_000_000L);
+    }
+
+    @Test
+    void onAnIdleDeskAnOrdersEndWaitsForNothing() {
+        want(Urgency.END);
+
+        assertThat(entriesNs).hasSize(1);
+    }
+
+    @Test
+    void aLeaderDoesNotRestPastTheEndOfItsCycle() {
+        trade(20_000, 1_000);
+        want(Urgency.AWAITED);
+        long endNs = entriesNs.get(0) + load.cycleNs();
+
+        assertThat(timer.turnNs(entriesNs.get(0))).isEqualTo(load.turnNs());
+        assertThat(timer.turnNs(endNs - 7)).isEqualTo(7);
+        assertThat(timer.turnNs(endNs + 7)).isZero();
     }
 
     private void trade(int perSec, int millis) {
