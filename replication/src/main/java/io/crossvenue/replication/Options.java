@@ -18,8 +18,10 @@ public record Options(
         int segmentBytes,
         Duration electionTimeout,
         boolean sync,
-        @Nullable Path lastingWitnessDir, Gathering gathering) {
-    public static final Options DEFAULT = new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null, new Gathering(3_000_000, 100));
+        @Nullable Path lastingWitnessDir,
+        Gathering gathering) {
+    public static final Options DEFAULT =
+            new Options(50_000, 16 << 20, Duration.ofMillis(200), true, null, new Gathering(3_000_000, 100));
 
     /**
      * How a busy leader spaces the messages that no commit waits for: entries to a follower beyond the majority, and news of

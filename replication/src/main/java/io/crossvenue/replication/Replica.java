@@ -55,6 +55,9 @@ public interface Replica {
 
     ReplicaStatus status();
 
+    /** Whether another router has lately been so far behind its work that it should not be given more. */
+    boolean isOverloaded(int router);
+
     /** The {@linkplain ShardPlacement#epoch epoch} by whose routers it counts. */
     long epoch();
 }

@@ -1,6 +1,7 @@
 package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Step;
 import java.time.Duration;
@@ -18,16 +19,24 @@ class FollowerPaceTest {
     void onlyAMajoritySyncsEachEntryAndTheOthersSoonHaveThemAll(int routers) {
         Cluster cluster = running(routers);
         int[] syncs = new int[routers];
-        IntStream.range(0, routers).forEach(router -> cluster.host(router).atStep((step, other) -> {
-            syncs[router] += step == Step.SYNC ? 1 : 0;
-            return false;
-        }, 0, () -> {}));
+        IntStream.range(0, routers)
+                .forEach(router -> cluster.host(router)
+                        .atStep(
+                                (step, other) -> {
+                                    syncs[router] += step == Step.SYNC ? 1 : 0;
+                                    return false;
+                                },
+                                0,
+                                () -> {}));
 
         cluster.commit(ENTRIES).world.runFor(Duration.ofNanos(3 * GATHERING_NS));
 
-        assertThat(IntStream.of(syncs).filter(count -> count < ENTRIES * 9 / 10)).hasSizeGreaterThanOrEqualTo(routers / 2);
+        assertThat(IntStream.of(syncs).filter(count -> count < ENTRIES * 9 / 10))
+                .hasSizeGreaterThanOrEqualTo(routers / 2);
         assertThat(IntStream.of(syncs).sum()).isLessThan(ENTRIES * (routers / 2 + 1) + ENTRIES / 2);
-        assertThat(IntStream.range(0, routers)).allMatch(router -> cluster.ledger(router).count == cluster.referees.get(0).count());
+        assertThat(IntStream.range(0, routers))
+                .allMatch(router ->
+                        cluster.ledger(router).count == cluster.referees.get(0).count());
     }
 
     @ParameterizedTest
@@ -51,7 +60,10 @@ class FollowerPaceTest {
     }
 
     private static Cluster running(int routers) {
-        return new Cluster(1, routers, 1, routers, Options.DEFAULT.withSegmentBytes(1 << 20)).startAll().awaitReady().commit(ENTRIES);
+        return new Cluster(1, routers, 1, routers, Options.DEFAULT.withSegmentBytes(1 << 20))
+                .startAll()
+                .awaitReady()
+                .commit(ENTRIES);
     }
 
     private static long timeToCommit(Cluster cluster, int entries) {

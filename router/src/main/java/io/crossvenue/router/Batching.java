@@ -1,6 +1,5 @@
 package io.crossvenue.router;
 
-
 /**
  * How a router trades a little time for much less work as its load grows. A busy router works in cycles, with one log
  * entry for each shard in each. The cycle is 0 up to {@code quietPerSec} new orders a second, over all the shards that the
@@ -16,7 +15,8 @@ public record Batching(int quietPerSec, int busyPerSec, long cycleMaxNs, int tur
 
     public Batching {
         if (quietPerSec >= busyPerSec || cycleMaxNs < 0 || turnsInCycle < 1 || endHoldMaxNs < 0) {
-            throw new IllegalArgumentException("batching needs a quiet rate below the busy one, a turn in each cycle, and no negative wait");
+            throw new IllegalArgumentException(
+                    "batching needs a quiet rate below the busy one, a turn in each cycle, and no negative wait");
         }
     }
 

@@ -79,7 +79,8 @@ public final class SetupGenerator {
         base.venueNames().forEach(this::drawVenue);
         // Not the seed's main generator, whose later draws would all change.
         RandomGenerator pacing = new SplittableRandom(Long.rotateLeft(seed, 17)).split();
-        Options replication = Options.DEFAULT.withGathering(new Options.Gathering(pacing.nextLong(6_000_000), pacing.nextInt(3)))
+        Options replication = Options.DEFAULT
+                .withGathering(new Options.Gathering(pacing.nextLong(6_000_000), pacing.nextInt(3)))
                 .withSnapshotEntries(pick(20, 100, 500, 50_000))
                 .withSegmentBytes(pick(4 << 10, 32 << 10, 256 << 10));
         if (new SplittableRandom(seed ^ "lasting".hashCode()).nextInt(6) == 0) {
@@ -108,7 +109,8 @@ public final class SetupGenerator {
                 quietPerSec,
                 quietPerSec + pick(1, 30, 100),
                 1_000L * pick(0, 500, 2_000, 5_000),
-                pick(3, 5, 20), 1_000L * pacing.nextInt(3_000));
+                pick(3, 5, 20),
+                1_000L * pacing.nextInt(3_000));
         int unindexedMax = pick(1, 7, 60, archive.unindexedMax());
         boolean closelyPaced = random.nextDouble() < 0.3 && policy.equals(Policy.STANDARD);
         base.venueNames().forEach(name -> perhaps(0.6, "venues." + name + ".expiry", pick("exact", "seconds")));

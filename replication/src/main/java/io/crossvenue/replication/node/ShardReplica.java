@@ -316,6 +316,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public boolean isOverloaded(int router) {
+        return port.strain().ofNs(router) >= group.beatNs();
+    }
+
+    @Override
     public long epoch() {
         return group.placement().epoch();
     }

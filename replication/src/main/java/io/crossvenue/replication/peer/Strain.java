@@ -77,19 +77,19 @@ public final class Strain {
         Watch(Loop loop, long dueNs) {
             this.loop = loop;
             this.dueNs = dueNs;
- countedToNs = dueNs;
+            countedToNs = dueNs;
         }
 
         /** The time since the thread was seen to be late, once it has done some work. Each span is given once. */
         long workedLateNs(long nowNs) {
             long spanNs = 0;
             if (late && loop.workDone() != workThen) {
- late = false;
- spanNs = nowNs - countedToNs;
- countedToNs = nowNs;
+                late = false;
+                spanNs = nowNs - countedToNs;
+                countedToNs = nowNs;
             }
             long lateNs = nowNs - dueNs - USUAL_LATENESS_NS;
- if (!late && lateNs > 0) {
+            if (!late && lateNs > 0) {
                 late = true;
                 countedToNs = nowNs - Math.min(lateNs, nowNs - countedToNs);
                 workThen = loop.workDone();

@@ -29,17 +29,17 @@ final class FollowerReplicator {
     private final Snapshots snapshots;
     private final int follower;
     private final LastHeard lastAnswer;
- private final SendPace entryPace;
- private final SendPace commitPace;
+    private final SendPace entryPace;
+    private final SendPace commitPace;
     private final Deque<Sent> unanswered = new ArrayDeque<>();
     private long unansweredBytes;
     private long nextIndex;
     private boolean probing;
- private boolean catchingUp;
+    private boolean catchingUp;
     private long flow = 1;
     private long queryRoundSent;
     private long commitIndexSent;
-    
+
     private int silentBeats;
 
     private record Sent(long lastIndex, int bytes) {}
@@ -54,7 +54,7 @@ final class FollowerReplicator {
         this.lastAnswer = new LastHeard(group.loop());
         this.nextIndex = node.last().index();
         entryPace = new SendPace(group.options().gathering(), group.loop().nowNs());
- commitPace = new SendPace(group.options().gathering(), group.loop().nowNs());
+        commitPace = new SendPace(group.options().gathering(), group.loop().nowNs());
     }
 
     int follower() {
@@ -100,7 +100,7 @@ final class FollowerReplicator {
         long heldNs = needed || !mayGather() ? 0 : entryPace.waitNs(nowNs);
         if (heldNs <= 0) {
             sendNew(nowNs);
- catchingUp = nextIndex <= node.last().index();
+            catchingUp = nextIndex <= node.last().index();
         }
         if (queryRoundSent < node.queryRound()) {
             heartbeat();
@@ -111,7 +111,9 @@ final class FollowerReplicator {
     /** A snapshot keeps a tenth of its entries for followers. One that lacked more would have to fetch the snapshot. */
     private boolean mayGather() {
         long lastIndex = node.last().index();
-        return !catchingUp && nextIndex <= lastIndex && lastIndex - matchIndex() < group.options().snapshotEntries() / 20;
+        return !catchingUp
+                && nextIndex <= lastIndex
+                && lastIndex - matchIndex() < group.options().snapshotEntries() / 20;
     }
 
     private void sendNew(long nowNs) {
@@ -128,9 +130,9 @@ final class FollowerReplicator {
                 heartbeat();
             } else {
                 sendEntries(base);
- entryPace.sent(nowNs);
-}
-}
+                entryPace.sent(nowNs);
+            }
+        }
     }
 
     /** A follower shows traders what it has applied, so it is told of a commit even if no entry comes to carry the news. */

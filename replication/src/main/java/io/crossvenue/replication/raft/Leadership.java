@@ -63,10 +63,10 @@ final class Leadership {
         this.fitness = fitness;
         this.term = node.term();
         this.pace = new FollowerPace(group, () -> {
- if (!isOver()) {
- feed();
- }
- });
+            if (!isOver()) {
+                feed();
+            }
+        });
         this.commitIndexAtBeat = node.last().index();
         regroup();
     }

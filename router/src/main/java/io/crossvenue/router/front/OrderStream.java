@@ -102,6 +102,7 @@ final class OrderStream implements Front.Subscription {
 
         @Override
         public void changes(Notice.Changes changes) {
+            long heardBefore = heard;
             heard = changes.through();
             List<Order> orders = changes.orders();
             boolean holding = !untold.isEmpty();
@@ -111,17 +112,17 @@ final class OrderStream implements Front.Subscription {
                 tell();
                 listener.whenReady(this::lost);
             } else if (!live || !caughtUp || !hold.mayHold(orders) || untold.size() > HELD_MAX) {
+                // One order's end often shares an entry with the same trader's next order.
+                int kept = live && caughtUp ? Math.min(HELD_MAX, hold.newAtEnd(orders, heardBefore)) : 0;
                 caughtUp = true;
                 everCaughtUp = true;
-                tell();
+                tellAllBut(kept, kept == 0 ? heard : heardBefore);
+                if (kept > 0) {
+                    tellAfterHold();
+                }
                 goLive();
             } else if (!holding) {
-                long began = tellings;
-                hold.whenOver(() -> {
-                    if (tellings == began) {
-                        tell();
-                    }
-                });
+                tellAfterHold();
             }
         }
 
@@ -133,18 +134,36 @@ final class OrderStream implements Front.Subscription {
             }
         }
 
-        /** In a catch-up the cursor stays, since an order on a later page may hold an earlier fill. */
+        private void tellAfterHold() {
+            long began = tellings;
+            hold.whenOver(() -> {
+                if (tellings == began) {
+                    tell();
+                }
+            });
+        }
+
         private void tell() {
+            tellAllBut(0, heard);
+        }
+
+        /**
+         * In a catch-up the cursor stays, since an order on a later page may hold an earlier fill.
+         *
+         * @param through a version by which none of the kept orders had been entered
+         */
+        private void tellAllBut(int kept, long through) {
             List<Order> orders = untold;
-            untold = List.of();
+            int count = orders.size() - kept;
+            untold = List.copyOf(orders.subList(count, orders.size()));
             tellings++;
-            for (int i = 0; i < orders.size() && !closed; i++) {
-                if (i == orders.size() - 1 && caughtUp) {
-                    told = heard;
+            for (int i = 0; i < count && !closed; i++) {
+                if (i == count - 1 && caughtUp) {
+                    told = through;
                 }
                 listener.changed(orders.get(i), cursor());
             }
-            told = caughtUp ? heard : told;
+            told = caughtUp ? through : told;
         }
     }
 

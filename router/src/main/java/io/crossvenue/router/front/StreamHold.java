@@ -45,11 +45,23 @@ final class StreamHold {
             return false;
         }
         for (Order order : orders) {
-            if (order.isFinal() || !order.terms().immediate()) {
+            if (!isPassing(order)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** Of a batch that may not wait whole: how many at its end may, being new since this version. */
+    int newAtEnd(List<Order> orders, long version) {
+        int first = orders.size();
+        while (busy
+                && first > 0
+                && isPassing(orders.get(first - 1))
+                && orders.get(first - 1).timeline().firstVersion() > version) {
+            first--;
+        }
+        return orders.size() - first;
     }
 
     /** Runs the task when a hold that begins now is over, or up to a quarter of it sooner, so that holds share timers. */
@@ -70,6 +82,10 @@ final class StreamHold {
             loop.schedule(due.getFirst().atNs - loop.nowNs(), this::releaseDue);
         }
         over.forEach(Runnable::run);
+    }
+
+    private static boolean isPassing(Order order) {
+        return !order.isFinal() && order.terms().immediate();
     }
 
     private long holdNs() {

@@ -1,7 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
 import io.crossvenue.core.Time;
-import java.util.function.LongSupplier;
 
 /** Decides when a leader's commands become an entry. Each entry costs every replica a sync, and holds up the one behind it. */
 final class EntryTimer {
@@ -39,7 +38,7 @@ final class EntryTimer {
         long delayNs = switch (urgency) {
             case NEWS -> NEWS_HOLD_NS;
             case END -> Math.max(load.endHoldNs(), cycleLeftNs(nowNs));
- case AWAITED -> cycleLeftNs(nowNs);
+            case AWAITED -> cycleLeftNs(nowNs);
             case CANCEL -> 0;
         };
         if (delayNs <= 0) {

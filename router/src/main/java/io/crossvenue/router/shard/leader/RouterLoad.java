@@ -3,8 +3,6 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.Batching;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.LongAdder;
 
 /**

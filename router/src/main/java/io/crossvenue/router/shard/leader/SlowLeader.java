@@ -51,6 +51,7 @@ public final class SlowLeader {
                 || replicas.stream()
                         .noneMatch(other -> reach.isReady(other)
                                 && ranking.isWilling(other)
+                                && !replica.isOverloaded(other)
                                 && fitnessOf(other) > fitnessOf(self()))) {
             return;
         }
