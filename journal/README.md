@@ -103,6 +103,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 
 - [What an order costs the API threads](api-cost.md)
 - [Batching that follows the load](batching.md)
+- [One cycle, and a majority that is sent to first](cycle.md)
+- [A second thread for a leader](second-thread.md)
+- [Applying each command fewer times](applying-once.md)
 - [The collector, and allocation](collector-and-allocation.md)
 - [Compiling, and the class archive](compiling.md)
 - [What the fixes since 0.3.0 cost](cost-of-correctness.md)

@@ -16,9 +16,13 @@ The heartbeats' thread sees that a shard's timer is overdue, and reads that thre
 Strain grows three times as fast as the delay, halves every 2 s and stops at 2 s. The other routers add it to the silence that they bear, as followers and as leaders.
 A collector's pause cannot be told from a stopped process while it lasts, but the long ones come when the router is already strained.
 
+At first only the shards' timers counted, and in the simulator a starved leader whose timer happened to be punctual showed no strain. The lateness of the heartbeats' own thread now counts too.
+A slow leader also handed over to a router that was just as starved. It now passes over routers that are strained.
+
 ## The price
 A leader that loses power or is cut off while it is overloaded is replaced after up to 2 s. One that is killed is still replaced at once, since its links close.
 
 ## Measured
 Offered 40,000 orders a second on eleven crowded cores, one run had no election, and no follower gave up a leader. That run's clients dropped what was a second old, so it is not the same run as above.
 In the simulator a calm leader that loses power is still replaced within 50 ms, and a blocked one within 300.
+On six crowded cores, one run each of `failover` at 300 orders a second had gaps of 142 ms without an acknowledgement and 170 without a child, where 0.4.0 had 80 and 114.
