@@ -55,7 +55,7 @@ public interface Replica {
 
     ReplicaStatus status();
 
-    /** Whether another router has lately been so far behind its work that it should not be given more. */
+    /** Whether the router, which may be this one, has lately been far behind its work. */
     boolean isOverloaded(int router);
 
     /** The {@linkplain ShardPlacement#epoch epoch} by whose routers it counts. */

@@ -2,6 +2,7 @@ package io.crossvenue.lab.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.virtual.Delay;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -43,6 +44,14 @@ class StarvedRouterTest {
         for (int look = 0; look < 50; look++) {
             assertThat(routers.nodes).allMatch(node -> node.status().ready() && serves(node));
         }
+    }
+
+    @Test
+    void anOverloadedLeaderKeepsTheLeadSinceItsLoadWouldMoveWithIt() {
+        routers.leader().host.starve(Delay.micros(20_000, 80_000));
+        routers.runFor(30_000);
+
+        assertThat(routers.count(ReplicationEvent.ELECTED)).isEqualTo(1);
     }
 
     private boolean serves(Routers.Node node) {

@@ -317,7 +317,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     @Override
     public boolean isOverloaded(int router) {
-        return port.strain().ofNs(router) >= group.beatNs();
+        return (router == group.self() ? port.strain().ownNs() : port.strain().ofNs(router)) >= group.beatNs();
     }
 
     @Override

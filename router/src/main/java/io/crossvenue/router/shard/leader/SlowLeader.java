@@ -47,6 +47,7 @@ public final class SlowLeader {
         Optional<String> reason = ranking.reasonToLeave(self());
         if (term == null
                 || reason.isEmpty()
+                || replica.isOverloaded(self()) // Its load inflates its figures, and would move with the lead.
                 || secondsLed < shortestTermSeconds
                 || replicas.stream()
                         .noneMatch(other -> reach.isReady(other)
