@@ -243,6 +243,31 @@ class OwnOrdersTest {
     }
 
     @Test
+    void onlyTheFrontOfACrowdReturnsAtOnceAfterASecondTaker() {
+        shard.a.asks(5_500, 10_000);
+        for (int i = 0; i < 10; i++) {
+            shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
+        }
+
+        assertThat(returnedAfterATaker()).isEqualTo(10);
+        assertThat(returnedAfterATaker()).isEqualTo(4);
+        int sent = shard.a.orders.size();
+        shard.waitMillis(750);
+        assertThat(shard.a.orders).hasSize(sent + 6);
+    }
+
+    private int returnedAfterATaker() {
+        List<VenueOrder> resting = List.copyOf(shard.a.orders.subList(shard.a.orders.size() - 10, shard.a.orders.size()));
+        resting.forEach(child -> tell(shard.a, child, WORKING, ""));
+        shard.submit(terms(BUY, 1_000, 7_500, IOC));
+        resting.forEach(child -> tell(shard.a, child, CANCELLED, ""));
+        int sent = shard.a.orders.size();
+        shard.a.reports(FILLED, 1_000, new Execution("x" + sent, 5_500, 1_000_00, 0));
+        shard.waitMillis(5);
+        return shard.a.orders.size() - sent;
+    }
+
+    @Test
     void manyColleaguesStepAsideTogether() {
         shard.a.asks(5_500, 10_000);
         for (int i = 0; i < 200; i++) {

@@ -35,6 +35,9 @@ public final class OrderWork {
     /** When its child left that venue. */
     public long leftNs = NEVER;
 
+    /** How long it then stays away, even if no taker is in its way. */
+    long awayNs;
+
     public long reservedUntilNs = NEVER;
     /** When this leader last took an amendment of it, by the log's stamps. */
     public long amendedAtMicros;
