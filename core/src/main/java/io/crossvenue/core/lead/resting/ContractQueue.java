@@ -36,6 +36,8 @@ public final class ContractQueue implements Book.Watcher {
 
     /** A book change is offered to the boldest orders until this many in a row pass it over. A round sees to the rest. */
     private static final int PASSES_MAX = 8;
+    /** Further changes are then gathered for this long, since those orders would mostly pass over the same size again. */
+    private static final long PAUSE_NS = 10 * Time.MILLIS;
 
     private final String contract;
     private final Context context;
@@ -61,6 +63,8 @@ public final class ContractQueue implements Book.Watcher {
     private boolean watching;
     private Time.@Nullable Alarm round;
     private int passes;
+    private boolean paused;
+    private boolean changedInPause;
     /** What the last reviews to the end took, less the rounds since. */
     private long reviewDebtNs;
 
@@ -154,8 +158,23 @@ public final class ContractQueue implements Book.Watcher {
         if (!posted.isEmpty()) {
             guardPosted.start();
         }
-        passes = 0;
-        reviewFirst.restart();
+        changedInPause = paused;
+        if (!paused) {
+            passes = 0;
+            reviewFirst.restart();
+        }
+    }
+
+    private void pause() {
+        if (!paused) {
+            paused = true;
+            context.time.after(PAUSE_NS, () -> {
+                paused = false;
+                if (changedInPause) {
+                    review();
+                }
+            });
+        }
     }
 
     @Override
@@ -240,7 +259,7 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private boolean reviewBriefly(Place place) {
-        ChildRecalls.Review outcome = review(place);
+        ChildRecalls.Review outcome = review(place, true);
         if (outcome == ChildRecalls.Review.PASSED_OVER) {
             passes++;
         } else if (outcome != ChildRecalls.Review.NOT_ASKED) {
@@ -248,6 +267,7 @@ public final class ContractQueue implements Book.Watcher {
         }
         if (passes == PASSES_MAX) {
             passes = 0;
+            pause();
             return false;
         }
         return outcome != ChildRecalls.Review.NOTHING_OFFERED;
@@ -255,11 +275,11 @@ public final class ContractQueue implements Book.Watcher {
 
     private boolean reviewInRound(Place place) {
         reviewDebtNs += ROUND_EACH_NS;
-        return review(place) != ChildRecalls.Review.NOTHING_OFFERED;
+        return review(place, false) != ChildRecalls.Review.NOTHING_OFFERED;
     }
 
-    private ChildRecalls.Review review(Place place) {
-        ChildRecalls.Review outcome = context.routing.recalls.review(order(place));
+    private ChildRecalls.Review review(Place place, boolean sparing) {
+        ChildRecalls.Review outcome = context.routing.recalls.review(order(place), sparing);
         if (outcome == ChildRecalls.Review.MOVED) {
             context.decisions.reviews.actedOn(place.order());
         } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {

@@ -219,8 +219,12 @@ public final class ChildRecalls {
         return true;
     }
 
-    /** Acts on size that has appeared for an order that waits for it. */
-    public Review review(Order order) {
+    /**
+     * Acts on size that has appeared for an order that waits for it.
+     *
+     * @param sparing a child moves only if its venue has messages to spare, so that new orders get those that are left
+     */
+    public Review review(Order order, boolean sparing) {
         Terms terms = order.terms();
         if (!showsWithinLimit(order)) {
             return Review.NOTHING_OFFERED;
@@ -239,7 +243,7 @@ public final class ChildRecalls {
         } else if (order.free() > 0) {
             return Review.HAS_FREE_SIZE;
         }
-        return move(order, scheduler.workOf(order)) ? Review.MOVED : Review.PASSED_OVER;
+        return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
     }
 
     /** How far the open order's nearest child rests behind its venue's best price. It is 0 if the order has size to place. */
@@ -299,10 +303,11 @@ public final class ChildRecalls {
         return false;
     }
 
-    private boolean move(Order order, OrderWork work) {
+    private boolean move(Order order, OrderWork work, boolean sparing) {
         for (Child child : order.unsettledChildren()) {
             if (child.state() != ChildState.WORKING
                     || !child.intent().resting()
+                    || (sparing && !liquidity.gateway(child).hasRoomToSpare())
                     || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / MOVE_SHARE_DIVISOR, Sizes.ONE))
                     || !reachable(order, child)) {
                 continue;
