@@ -252,6 +252,7 @@ class OwnOrdersTest {
         assertThat(returnedAfterATaker()).isEqualTo(10);
         assertThat(returnedAfterATaker()).isEqualTo(4);
         int sent = shard.a.orders.size();
+        List.copyOf(shard.a.orders.subList(sent - 4, sent)).forEach(child -> tell(shard.a, child, WORKING, ""));
         shard.waitMillis(750);
         assertThat(shard.a.orders).hasSize(sent + 6);
     }

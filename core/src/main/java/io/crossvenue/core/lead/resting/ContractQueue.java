@@ -36,8 +36,8 @@ public final class ContractQueue implements Book.Watcher {
 
     /** A book change is offered to the boldest orders until this many in a row pass it over. A round sees to the rest. */
     private static final int PASSES_MAX = 8;
-    /** Further changes are then gathered for this long, since those orders would mostly pass over the same size again. */
-    private static final long PAUSE_NS = 10 * Time.MILLIS;
+    /** After so many moves between two rounds, book changes move more children only with messages to spare. */
+    private static final int MOVES_UNSPARING = 8;
 
     private final String contract;
     private final Context context;
@@ -63,8 +63,7 @@ public final class ContractQueue implements Book.Watcher {
     private boolean watching;
     private Time.@Nullable Alarm round;
     private int passes;
-    private boolean paused;
-    private boolean changedInPause;
+    private int movesSinceRound;
     /** What the last reviews to the end took, less the rounds since. */
     private long reviewDebtNs;
 
@@ -158,23 +157,8 @@ public final class ContractQueue implements Book.Watcher {
         if (!posted.isEmpty()) {
             guardPosted.start();
         }
-        changedInPause = paused;
-        if (!paused) {
-            passes = 0;
-            reviewFirst.restart();
-        }
-    }
-
-    private void pause() {
-        if (!paused) {
-            paused = true;
-            context.time.after(PAUSE_NS, () -> {
-                paused = false;
-                if (changedInPause) {
-                    review();
-                }
-            });
-        }
+        passes = 0;
+        reviewFirst.restart();
     }
 
     @Override
@@ -225,6 +209,7 @@ public final class ContractQueue implements Book.Watcher {
 
     private boolean runRound() {
         round = null;
+        movesSinceRound = 0;
         reviewDebtNs = Math.max(0, reviewDebtNs - ROUND_NS);
         boolean reached = watching && reachesALimit();
         if (reached || !free.isEmpty()) {
@@ -259,7 +244,7 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private boolean reviewBriefly(Place place) {
-        ChildRecalls.Review outcome = review(place, true);
+        ChildRecalls.Review outcome = review(place, movesSinceRound >= MOVES_UNSPARING);
         if (outcome == ChildRecalls.Review.PASSED_OVER) {
             passes++;
         } else if (outcome != ChildRecalls.Review.NOT_ASKED) {
@@ -267,7 +252,6 @@ public final class ContractQueue implements Book.Watcher {
         }
         if (passes == PASSES_MAX) {
             passes = 0;
-            pause();
             return false;
         }
         return outcome != ChildRecalls.Review.NOTHING_OFFERED;
@@ -281,6 +265,7 @@ public final class ContractQueue implements Book.Watcher {
     private ChildRecalls.Review review(Place place, boolean sparing) {
         ChildRecalls.Review outcome = context.routing.recalls.review(order(place), sparing);
         if (outcome == ChildRecalls.Review.MOVED) {
+            movesSinceRound++;
             context.decisions.reviews.actedOn(place.order());
         } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
             // At once, so that the next order is offered only what this one leaves.
