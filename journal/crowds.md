@@ -28,3 +28,18 @@ A look also plans four orders whose plans are over 25 ms old, for the causes tha
 - The first version left out legs that wait for colleagues to step aside. They could lose their turn in the same way, and now join the queue too.
 - A leg on a venue where the order already waited for colleagues stood in that venue's line for messages, and could hold up the line.
 - Seed 191 of `BestSplitTest` failed, the only one of 3,000. The plans showed an older fault: a waiting order did not doubt the claim of a child that had overtaken another order's.
+- A displaced order's claim stands until it is next planned. At first that claim counted against the level's other holders, so one loss displaced them all. One simulated run then had 38,000 plans that asked colleagues aside, where about 1,000 is usual.
+
+## Figures
+The queue alone does not shorten the simulated tail, since the simulator charges nothing for plans. On two seeds of `hot-contract` the p99 was 324 ms, against 279 for 0.4.0, with the same surplus.
+Firm claims are what send a crowd down the book at once. With both, a simulation of `big-night`'s first rush on one router had a p99 of 77 and 83 ms, and about three plans for each order.
+
+These are single runs of 1d5bece5 on real processes, on 32 cores, before doubts were bounded. The run of `big-night` had a profiler on, and its host withheld about two cores.
+
+| | Refused | p99 to done | Audit |
+|---|--:|--:|---|
+| `big-night`, seed 419001 | 7,911 | Refused orders set it | Clean |
+| `hot-contract`, seed 419005 | 0 | 131 ms | Clean |
+
+**Both missed their targets,** and doubled rates were not run. We had expected plans to be what was left, but `Routing.decide` took only 10% of the hot shard's thread, which was over 85% full even before the rush.
+Raft's `advance` took 27%, writing to sockets 19%, `Ledger.apply` 15% and venues' reports 11%. An entry includes what it calls.

@@ -124,9 +124,40 @@ The methods with most time of their own are look-ups: `StatusPoller.watch` 4.7%,
 
 ### Where to start
 1. Repeat the quiet runs. The routers still used 5% more CPU than 0.4.0 in the pair above, and refused more.
-2. `Colleagues.costMicros` visits every child in a taker's way, for each depth that it tries, and looks up the child's order, watch and level each time. A level could keep that sum.
-3. `RestingSizes.of` scans every contract's recent and pending children for each read of one book.
+2. `Colleagues.costMicros` visited every child in a taker's way, for each depth that it tried. That is [now changed](#making-the-work-follow-the-change).
+3. So is `RestingSizes.of`, which scanned every contract's recent and pending children for each read of one book.
 4. While the machine was crowded (a load average of about 130 when it was read), both versions broke the promise on ending: 0.4.0 had 9 `late-final`, and two runs of d085a8ea had 3 and 1. The printed cases were 18 to 27 s late.
    Their cause was not traced.
 
 On Java 17.0.15, `%p` in a recording's file name is not expanded, so three routers overwrite one file. Give them a `repository` in `-XX:FlightRecorderOptions`, and keep its chunks before they exit.
+
+## Making the work follow the change
+A simulation of the whole scenario made 879,000 plans for 150,000 orders, and took over three minutes. So these trials used its 20 busiest contracts, with their share of the load:
+42,000 standing orders, 280 new ones a second, a jump of 8 cents on all 20, a burst, one router and 8,000 updates a second. Figures are means of seeds 41001 to 41004.
+Seeds differ widely. A change of under 10% in a count, or of under 3% in surplus, may be chance. Each row includes those above it.
+
+| | Plans | Stepped aside | p99, ms | `surplusCents` | `restingFillShare` |
+|---|--:|--:|--:|--:|--:|
+| The first three changes below | 256,000 | 32,000 | 718 | 1.94 | 0.890 |
+| Bounded doubts, and refills by their worth (5d74dd37) | 224,000 | 32,000 | 163 | 1.83 | 0.895 |
+| The back of a crowd stays aside | 245,000 | 26,000 | 127 | 1.85 | 0.896 |
+| Moves spare messages, and a pause between reviews | 242,000 | 28,000 | 117 | 1.83 | 0.894 |
+
+Before them all, the first two seeds made 252,000 and 699,000 plans. In the first row they made 189,000 and 241,000.
+
+- **A level keeps its loss** (`AsideLosses`), until an eighth of it has changed or for 25 ms. Pricing children fell from 44% of the samples in `Routing.decide` to 9%.
+  An exact running sum was not built, since a child's loss also depends on the feed, its order and the clock.
+- **A review plans each order at once.** It used to wake every order with free size for the same new size, before any had claimed it. By itself that saved 29% of the plans.
+- **A taker that has passed wakes only the colleagues whose way is now clear.** It was not measured alone.
+- **The back of a crowd stays aside.** Takers came every few milliseconds, and each moved the same children. Now only the first four return at once after a second taker.
+  We expected that to remove most of the moves. It removed a fifth, at no cost in resting fills. The others show nothing to the market for 750 ms longer.
+- **Moves spare messages.** After the jump, a new order waited up to 392 ms for a venue whose messages went to resting orders. A contract's ninth move between two rounds now needs messages to spare.
+  The table's row had that rule for every move, which delayed a lone move under a new leader.
+- **A pause of 10 ms after a fruitless review** saved no plans, and was removed.
+- `RestingSizes` now keeps its changes by listing. It had 16% of the simulated leader's samples, and was not measured again.
+
+On two fresh seeds, 41501 and 41502, the final code had a p99 of 118 ms, against 861 for 0.4.0. Its surplus was lower by 3 ± 7%, so **those runs do not show that the price is kept.** The table suggests that any loss came with its second row.
+
+One run on real processes had only the first row's changes (1d5bece5, seed 419003, 40 s, 32 cores). A profiler was on, and the host withheld over two cores.
+It collapsed after the jump, with 5 elections, 8,343 refusals and **3 `late-final`**. The leader's thread was about 80% full before the jump.
+At its fullest, `Routing.decide` had 15% of it and `Colleagues.choose` 8%, beside Raft's `advance` with 20%, `Ledger.apply` with 14% and writing to sockets with 14%.

@@ -258,7 +258,8 @@ class OwnOrdersTest {
     }
 
     private int returnedAfterATaker() {
-        List<VenueOrder> resting = List.copyOf(shard.a.orders.subList(shard.a.orders.size() - 10, shard.a.orders.size()));
+        List<VenueOrder> resting =
+                List.copyOf(shard.a.orders.subList(shard.a.orders.size() - 10, shard.a.orders.size()));
         resting.forEach(child -> tell(shard.a, child, WORKING, ""));
         shard.submit(terms(BUY, 1_000, 7_500, IOC));
         resting.forEach(child -> tell(shard.a, child, CANCELLED, ""));

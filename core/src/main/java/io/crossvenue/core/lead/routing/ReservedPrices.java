@@ -133,9 +133,9 @@ public final class ReservedPrices {
 
     /** Has an order that stands aside looked at again when a taker has passed. */
     public void awaitTakers(Order order, OrderWork work) {
-if (time.nowNs() - work.leftNs < work.awayNs) {
-return;
-}
+        if (time.nowNs() - work.leftNs < work.awayNs) {
+            return;
+        }
         Own reserved = Objects.requireNonNull(work.reserved);
         Takers takers = new Takers(
                 order.key().contract(), work.reservedVenue, reserved.side().opposite());

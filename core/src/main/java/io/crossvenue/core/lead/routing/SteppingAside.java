@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
@@ -50,7 +50,7 @@ final class SteppingAside {
     void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
         int place = 0;
         for (Own child : recall.children()) {
- place++;
+            place++;
 
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
@@ -77,7 +77,8 @@ final class SteppingAside {
 
     private void keepAwayIfJustBack(Own child) {
         Order order = proposals.order(child.order());
-        long restedMicros = proposals.atMicros() - Objects.requireNonNull(order.child(child.id())).createdAtMicros();
+        long restedMicros = proposals.atMicros()
+                - Objects.requireNonNull(order.child(child.id())).createdAtMicros();
         OrderWork work = scheduler.workOf(order);
         work.awayNs = work.leftNs != OrderWork.NEVER && restedMicros < AWAY_NS / 1_000 ? AWAY_NS : 0;
     }
