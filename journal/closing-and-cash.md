@@ -10,13 +10,14 @@ Both cap the size that one venue may get, so the planner asks one place, `VenueC
 |---|---|
 | Only those of other `reduceOnly` orders | A resting ordinary sale could fill first, and the close would then open a short position. |
 | **Every unsettled child on that side** | The close cannot pass zero on account of any earlier order. A trader must first cancel a resting order that covers the position. |
-| Also hold later ordinary orders back until the close has withdrawn | It would end the last race, but would delay orders that asked for nothing of the kind. |
+| **Also hold later ordinary orders back until the close has withdrawn** | It ends the last race. The later order waits one round trip, and only if it needs the same part of the position. |
 
-The second was built. When a later order, a bust or an adjustment leaves too little, the resting close is cancelled at once, and can fill until that cancel arrives.
+The second was built alone at first, and the audit excused the race that it left: a resting close could fill after a later sale, before its cancel arrived. That broke the promise, so the third was added (`YieldingCloses`).
+The ledger now refuses any child that could leave a close too little. While the later order waits, the close counts that order's size as gone, or it would rest again at once.
 
 ## Cash
 
 A leader takes the venue's last free balance, less what its children have cost since. A child counts until a report that follows the venue's first word about it.
 A venue that reports no balance can only reject, so a reject halves the cost of the next children for a second.
 
-The audit cannot tell from the records what cash a router could count on. So its price check leaves out a venue from the moment that it has a balance, and leaves out `reduceOnly` orders. Scripted tests cover their splits.
+The audit's price check at first left out every venue that had a balance, and every `reduceOnly` order. Venues now record the free cash that they report, and the check caps the size on offer by that and by the position (`SizeCaps`).

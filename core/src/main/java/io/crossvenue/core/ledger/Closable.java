@@ -2,12 +2,14 @@ package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.position.TraderPosition;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** What a reduce-only order may still send to each venue: its trader's position there, less what the trader's children may yet close. */
@@ -43,6 +45,28 @@ public final class Closable {
         return byVenue(ledger, key.trader(), key.contract(), terms, except).values().stream()
                 .mapToLong(size -> Math.max(0, size))
                 .sum();
+    }
+
+    /** The children of the trader's reduce-only orders that may yet trade on this side of the venue. */
+    public static List<Child> children(Ledger ledger, OrderKey key, Side side, String venue) {
+        List<Order> closes = ledger.orders().closing(key);
+        return closes.isEmpty()
+                ? List.of()
+                : closes.stream()
+                        .filter(close -> close.terms().yesSide() == side)
+                        .flatMap(close -> close.unsettledChildren().stream())
+                        .filter(child ->
+                                child.venue().equals(venue) && !child.state().ended())
+                        .toList();
+    }
+
+    /** The largest child that an ordinary order may send to the venue, so that no close there passes zero by filling after it. */
+    public static long roomBeside(Ledger ledger, OrderKey key, Terms terms, String venue) {
+        return children(ledger, key, terms.yesSide(), venue).isEmpty()
+                ? Long.MAX_VALUE
+                : Math.max(
+                        0,
+                        byVenue(ledger, key.trader(), key.contract(), terms, 0).getOrDefault(venue, 0L));
     }
 
     /** How much of a new or amended order could trade. Throws a {@link Refusal} if none could. */

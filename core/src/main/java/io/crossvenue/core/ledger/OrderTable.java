@@ -57,7 +57,9 @@ public final class OrderTable {
     private final SortedSet<Long> paused = new TreeSet<>();
 
     private int open;
-    private int closing;
+    /** The numbers of the open reduce-only orders, by trader and contract. Copies of the table share the lists. */
+    private final Map<OrderKey, List<Long>> closing = new HashMap<>();
+
     private long openBytes;
 
     OrderTable(Collection<Order> orders) {
@@ -86,7 +88,7 @@ public final class OrderTable {
         other.byTrader.forEach((trader, orders) -> byTrader.put(trader, traders.get(orders.trader)));
         finished = new EndedOrders(other.finished);
         open = other.open;
-        closing = other.closing;
+        closing.putAll(other.closing);
         paused.addAll(other.paused);
         openBytes = other.openBytes;
     }
@@ -195,10 +197,10 @@ public final class OrderTable {
 
     /** The trader's open reduce-only orders in the contract. It costs nothing while the shard has none. */
     public List<Order> closing(OrderKey key) {
-        return closing == 0
+        return closing.isEmpty()
                 ? List.of()
-                : indexesOf(key.trader()).openIn(key.contract()).stream()
-                        .filter(order -> order.terms().options().reduceOnly())
+                : closing.getOrDefault(key.withoutId(), List.of()).stream()
+                        .map(this::get)
                         .toList();
     }
 
@@ -335,8 +337,16 @@ public final class OrderTable {
         }
         openBytes += (order.isFinal() ? 0 : OrderWeight.of(order))
                 - (old == null || old.isFinal() ? 0 : OrderWeight.of(old));
-        if (order.terms().options().reduceOnly()) {
-            closing += (order.isFinal() ? 0 : 1) - (wasOpen ? 1 : 0);
+        if (order.terms().options().reduceOnly() && order.isFinal() == wasOpen) {
+            closing.compute(order.key().withoutId(), (key, shared) -> {
+                List<Long> numbers = new ArrayList<>(shared == null ? List.of() : shared);
+                if (wasOpen) {
+                    numbers.remove(Long.valueOf(order.number()));
+                } else {
+                    numbers.add(order.number());
+                }
+                return numbers.isEmpty() ? null : numbers;
+            });
         }
         theirs.put(old, order);
         return old;

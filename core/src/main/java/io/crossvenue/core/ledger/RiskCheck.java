@@ -111,6 +111,9 @@ public final class RiskCheck {
                                 <= Closable.byVenue(ledger, order.key().trader(), contract.name(), order.terms(), 0)
                                         .getOrDefault(name, 0L),
                 "the child could close more than is held there");
+        Refusal.require(
+                intent.size() <= Closable.roomBeside(ledger, order.key(), order.terms(), name),
+                "a close could then pass zero there");
         Refusal.require(intent.resting() || !options.postOnly(), "a post-only order cannot take");
         Refusal.require(
                 keepsLimit(

@@ -38,4 +38,9 @@ public record OrderKey(String trader, String contract, String clientOrderId) {
             at += Character.charCount(c);
         }
     }
+
+    /** What all of this trader's orders in this contract have in common. */
+    public OrderKey withoutId() {
+        return new OrderKey(trader, contract, "");
+    }
 }

@@ -25,6 +25,7 @@ import io.crossvenue.core.order.TimeInForce;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ClosingTest {
@@ -83,6 +84,44 @@ class ClosingTest {
         assertThat(shard.order(order).unsettledChildren())
                 .extracting(child -> child.intent().size())
                 .containsExactly(30_00L, 10_00L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3000, IOC", "6000, GTC"})
+    void aLaterOrdinaryOrderWaitsUntilARestingCloseHasLeft(int limit, TimeInForce timeInForce) {
+        long close = restingCloseOf60();
+
+        long later = shard.submit(onlyOnA(sell(50, limit, timeInForce, false)));
+        shard.waitMillis(5);
+
+        assertThat(shard.a.cancels).hasSize(1);
+        assertThat(shard.order(later).children()).isEmpty();
+
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(5);
+
+        assertThat(sizesOut(later)).containsExactly(50_00L);
+        assertThat(sizesOut(close)).containsExactly(10_00L);
+    }
+
+    @Test
+    void anOrdinaryOrderGoesElsewhereIfTheClosesCancelIsNotAnswered() {
+        restingCloseOf60();
+        shard.b.shows(true, 3_500, 500);
+
+        long later = shard.submit(sell(50, 3_000, TimeInForce.IOC, false));
+        shard.waitMillis(1_200);
+
+        assertThat(shard.order(later).children()).extracting(Child::venue).containsExactly("B");
+    }
+
+    @Test
+    void theLedgerRefusesAnOrdinaryChildThatCouldTakeAClosesPosition() {
+        Intent resting = shard.order(restingCloseOf60()).children().get(0).intent();
+        long later = shard.submit(onlyOnA(sell(60, 7_000, TimeInForce.GTC, false)));
+
+        assertThatThrownBy(() -> shard.leader.propose(new Command.Route(later, resting)))
+                .hasMessageContaining("a close could then pass zero");
     }
 
     @Test
@@ -150,5 +189,30 @@ class ClosingTest {
                 timeInForce,
                 0,
                 OrderOptions.NONE.withReduceOnly(closes));
+    }
+
+    private long restingCloseOf60() {
+        hold("first", "A", 60);
+        shard.a.shows(true, 4_000, 500);
+        long close = shard.submit(sell(60, 7_000, TimeInForce.GTC, true));
+        shard.a.reports(ChildState.WORKING, 0);
+        return close;
+    }
+
+    private List<Long> sizesOut(long order) {
+        return shard.order(order).unsettledChildren().stream()
+                .map(child -> child.intent().size())
+                .toList();
+    }
+
+    private static Terms onlyOnA(Terms terms) {
+        return new Terms(
+                terms.side(),
+                terms.outcome(),
+                terms.size(),
+                terms.limit(),
+                terms.timeInForce(),
+                0,
+                terms.options().withVenues(List.of("A")));
     }
 }

@@ -9,7 +9,7 @@ import java.util.Set;
 
 /**
  * Checks that no reduce-only order took its trader's position on a venue past zero. The router cannot have allowed for a bust
- * that it had yet to hear of, nor for an ordinary order's child that came after the closing order, so those do not count.
+ * that it had yet to hear of, so that alone does not count.
  */
 final class ClosingCheck {
     private final RunFacts run;
@@ -74,7 +74,6 @@ final class ClosingCheck {
         if (other.submit.buy != close.submit.buy) {
             return other.bustedAt < close.submit.t - RunFacts.HEARD_WITHIN_MICROS ? 0 : other.fill.size;
         }
-        boolean counted = other.submit.reduceOnly || other.child.t < close.submit.t;
-        return counted && other.bustedAt > close.fill.t ? -other.fill.size : 0;
+        return other.bustedAt > close.fill.t ? -other.fill.size : 0;
     }
 }

@@ -58,6 +58,26 @@ class PositionCheckTest {
         assertThat(kinds(records)).isEqualTo(size == 100 ? List.of() : List.of("closed-past-zero"));
     }
 
+    @Test
+    void aLaterOrdinaryOrderIsNoExcuseForPassingZero() {
+        String sale = "'contract':'C0','side':'sell','size':100,'timeInForce':'gtc','price':'0.50'";
+        RunRecords records = RunRecords.oneGoodOrder()
+                .client(20, "submit", "'key':'a/2','limit':'0.40','reduceOnly':true," + sale)
+                .ack(21, "a/2", "L")
+                .venue(22, "alder", "order", "L-1", sale)
+                .client(23, "submit", "'key':'a/3','limit':'0.40'," + sale)
+                .ack(24, "a/3", "M")
+                .venue(25, "alder", "order", "M-1", sale)
+                .fill(26, "alder", "M-1", 100, "0.50", "0")
+                .done(26, "alder", "M-1", "filled")
+                .report(27, "M", "filled", 100)
+                .fill(27, "alder", "L-1", 100, "0.50", "0")
+                .done(27, "alder", "L-1", "filled")
+                .report(28, "L", "filled", 100);
+
+        assertThat(kinds(records)).containsExactly("closed-past-zero");
+    }
+
     private static RunRecords showing(String position) {
         return RunRecords.oneGoodOrder()
                 .line(

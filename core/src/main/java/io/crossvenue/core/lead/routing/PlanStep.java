@@ -69,6 +69,8 @@ sealed interface PlanStep {
         VENUE_BUSY,
         /** The desk's resting children are being cancelled, out of the way. */
         COLLEAGUES_LEAVING,
+        /** A close of its trader's has a child for the same part of the position, which must end first. */
+        CLOSE_LEAVING,
         /** Nothing is on offer, but size that a claim, a feed or a busy venue now hides may come free. */
         HIDDEN_SIZE,
         /** None of the order's venues has sent its book yet. */

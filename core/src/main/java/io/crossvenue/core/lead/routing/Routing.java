@@ -49,6 +49,7 @@ public final class Routing implements Decisions.Decider {
     private final ReservedPrices reserved;
     private final Holds holds;
     private final VenueCaps caps;
+    private final YieldingCloses closes;
     private final ChildAllowance allowance;
     private final OrderPlanner planner;
     private final Waits waits;
@@ -85,7 +86,8 @@ public final class Routing implements Decisions.Decider {
         queued = new WaitingOrders(liquidity, scheduler, time);
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
         aside = new SteppingAside(proposals, liquidity, scheduler, events);
-        caps = new VenueCaps(proposals, liquidity);
+        closes = new YieldingCloses(proposals, liquidity, scheduler);
+        caps = new VenueCaps(proposals, liquidity, closes);
         Offers offers = new Offers(caps, liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
@@ -159,6 +161,7 @@ public final class Routing implements Decisions.Decider {
         if (order == null) {
             return;
         }
+        closes.deciding(order);
         Command swept = proposals.ledger().kills().stopOf(order);
         if (swept != null) {
             proposals.propose(swept);
@@ -171,7 +174,7 @@ public final class Routing implements Decisions.Decider {
             stop(order, Stop.NOTHING_TO_CLOSE);
         } else {
             holds.followClocks(order);
-            caps.withdrawExcess(order);
+            closes.withdrawExcess(order);
         }
         order = proposals.order(number);
         Terms wanted = order.amending();
@@ -236,7 +239,7 @@ public final class Routing implements Decisions.Decider {
             }
             return List.of();
         }
-        return carryOut(order, work, planInTurn(order, work, size));
+        return carryOut(order, work, closes.makeWay(order, work.time(order, time), planInTurn(order, work, size)));
     }
 
     /** No order takes size that an earlier one is waiting to use. Each such order is planned first, and then this one again. */

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.lead.liquidity.VenueQueues;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ record Taker(
     static Taker arriving(String trader, String contract, Terms terms, long wallMicros, long nowNs) {
         OrderTime time = OrderTime.of(terms, wallMicros, 0, true);
         return new Taker(trader, contract, terms, terms.size(), null, new OrderWork(nowNs), time, nowNs);
+    }
+
+    /** It has no id. */
+    OrderKey key() {
+        return new OrderKey(trader, contract, "");
     }
 
     /** In prices of YES. */

@@ -13,12 +13,11 @@ import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The most that an order may send to a venue, whatever its book shows: what the venue can pay for, and what a reduce-only order can close there. */
-record VenueCaps(Proposals proposals, Liquidity liquidity) {
+record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes) {
     /** The first part of the offer that is within the cap. Null if that is too small for a child. */
     @Nullable
     Offer trim(Taker taker, @Nullable Offer offer) {
@@ -99,31 +98,13 @@ record VenueCaps(Proposals proposals, Liquidity liquidity) {
         return order.terms().options().reduceOnly() && order.unsettledChildren().isEmpty() && routable(order) == 0;
     }
 
-    /** Cancels a reduce-only order's children where a bust, an adjustment or another order has left too little to close. */
-    void withdrawExcess(Order order) {
-        if (order.terms().options().reduceOnly()) {
-            Map<String, Long> left = Closable.byVenue(
-                    proposals.ledger(), order.key().trader(), order.key().contract(), order.terms(), 0);
-            order.unsettledChildren().stream()
-                    .filter(child -> child.intent().resting()
-                            && !child.state().ended()
-                            && left.getOrDefault(child.venue(), 0L) < 0)
-                    .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
-                    .forEach(child -> liquidity.gateway(child).cancel(child.id()));
-        }
-    }
-
     private boolean capped(Taker taker, Book book) {
-        return taker.terms().options().reduceOnly()
-                || liquidity.gateway(book).funds().limited();
+        return liquidity.gateway(book).funds().limited() || held(taker, book) != Long.MAX_VALUE;
     }
 
     private long held(Taker taker, Book book) {
         return taker.terms().options().reduceOnly()
-                ? Math.max(
-                        0,
-                        Closable.byVenue(proposals.ledger(), taker.trader(), taker.contract(), taker.terms(), 0)
-                                .getOrDefault(book.venue(), 0L))
-                : Long.MAX_VALUE;
+                ? Math.max(0, closes.left(taker.key(), taker.terms()).getOrDefault(book.venue(), 0L))
+                : closes.mostBeside(taker, book);
     }
 }

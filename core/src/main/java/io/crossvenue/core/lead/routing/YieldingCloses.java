@@ -1,0 +1,133 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.ledger.Closable;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Makes reduce-only orders give way to their trader's ordinary ones. If both had a child for the same part of a position,
+ * the close could fill last and pass zero. So the ordinary order waits until the close's child has ended.
+ */
+final class YieldingCloses {
+    /** The end of a child wakes both orders. They look this often for a venue that has stopped answering, or a wait that has ended. */
+    private static final long LOOK_NS = 100 * Time.MILLIS;
+
+    private final Proposals proposals;
+    private final Liquidity liquidity;
+    private final OrderScheduler scheduler;
+    /** By trader and contract, and then by the number of the order that waits. */
+    private final Map<OrderKey, Map<Long, Map<String, Long>>> wantedByVenue = new HashMap<>();
+
+    YieldingCloses(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler) {
+        this.proposals = proposals;
+        this.liquidity = liquidity;
+        this.scheduler = scheduler;
+    }
+
+    /** Returns the plan with a wait in place of each child that must let a close leave first, and asks those closes to leave. */
+    List<PlanStep> makeWay(Order order, OrderTime time, List<PlanStep> plan) {
+        List<Order> closes = proposals.ledger().orders().closing(order.key());
+        if (closes.isEmpty() || order.terms().options().reduceOnly()) {
+            return plan;
+        }
+        long forNs = Math.max(Time.MILLIS, Math.min(LOOK_NS, time.waitNs()));
+        Map<String, Long> wanted = new HashMap<>();
+        List<PlanStep> steps = new ArrayList<>();
+        for (PlanStep step : plan) {
+            if (step instanceof PlanStep.Take take
+                    && take.leg().size()
+                            > room(order.key(), order.terms(), take.leg().book())) {
+                Offer leg = take.leg();
+                wanted.merge(leg.venue(), leg.size(), Long::sum);
+                steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, leg, forNs));
+            } else if (step instanceof PlanStep.Rest rest
+                    && rest.size() > room(order.key(), order.terms(), rest.book())) {
+                wanted.merge(rest.book().venue(), rest.size(), Long::sum);
+                steps.add(new PlanStep.Wait(PlanStep.Reason.CLOSE_LEAVING, rest.size(), forNs));
+            } else {
+                steps.add(step);
+            }
+        }
+        if (!wanted.isEmpty()) {
+            wantedByVenue
+                    .computeIfAbsent(order.key().withoutId(), first -> new TreeMap<>())
+                    .put(order.number(), wanted);
+            closes.forEach(this::withdrawExcess);
+        }
+        return steps;
+    }
+
+    /** Call it before each decision. An ordinary order's wait lasts only until then. */
+    void deciding(Order order) {
+        Map<Long, Map<String, Long>> waiting = waitingBeside(order.key());
+        if (waiting.isEmpty()) {
+            return;
+        }
+        if (order.terms().options().reduceOnly()) {
+            List.copyOf(waiting.keySet()).forEach(scheduler::now);
+            if (!order.isFinal()) {
+                scheduler.later(order, scheduler.workOf(order), LOOK_NS);
+            }
+        } else if (waiting.remove(order.number()) != null && waiting.isEmpty()) {
+            wantedByVenue.remove(order.key().withoutId());
+        }
+    }
+
+    /** The most that an ordinary order may plan for the book. It has no bound while the order can wait for closes to leave. */
+    long mostBeside(Taker taker, Book book) {
+        List<Child> closing = Closable.children(proposals.ledger(), taker.key(), taker.side(), book.venue());
+        return closing.isEmpty()
+                        || (taker.time().waitNs() > 0
+                                && closing.stream()
+                                        .allMatch(child ->
+                                                liquidity.gateway(child).waitedNs(child.id()) < Gateway.STUCK_NS))
+                ? Long.MAX_VALUE
+                : room(taker.key(), taker.terms(), book);
+    }
+
+    /** What a close may still send to each venue, after the orders that wait. A size is negative where it must withdraw. */
+    Map<String, Long> left(OrderKey key, Terms terms) {
+        Map<String, Long> left = Closable.byVenue(proposals.ledger(), key.trader(), key.contract(), terms, 0);
+        waitingBeside(key).forEach((number, wanted) -> {
+            Order other = proposals.ledger().orders().byNumber(number);
+            if (other != null && other.terms().yesSide() == terms.yesSide()) {
+                wanted.forEach((venue, size) -> left.computeIfPresent(venue, (same, held) -> held - size));
+            }
+        });
+        return left;
+    }
+
+    /** Cancels a close's resting children where a bust, an adjustment or another order has left too little to close. */
+    void withdrawExcess(Order order) {
+        if (order.terms().options().reduceOnly()) {
+            Map<String, Long> left = left(order.key(), order.terms());
+            order.unsettledChildren().stream()
+                    .filter(child -> child.intent().resting()
+                            && !child.state().ended()
+                            && left.getOrDefault(child.venue(), 0L) < 0)
+                    .filter(child -> !liquidity.gateway(child).cancelling(child.id()))
+                    .forEach(child -> liquidity.gateway(child).cancel(child.id()));
+        }
+    }
+
+    private Map<Long, Map<String, Long>> waitingBeside(OrderKey key) {
+        return wantedByVenue.isEmpty() ? Map.of() : wantedByVenue.getOrDefault(key.withoutId(), Map.of());
+    }
+
+    private long room(OrderKey key, Terms terms, Book book) {
+        return Closable.roomBeside(proposals.ledger(), key, terms, book.venue());
+    }
+}
