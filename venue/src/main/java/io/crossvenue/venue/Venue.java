@@ -63,7 +63,7 @@ public final class Venue {
     private final OrderPort gateway;
     private final MarketDriver market;
     private final GivenBooks givenBooks;
-    private boolean tellsBalance;
+    private Account.@Nullable Balance toldBalance;
     private final Address fixAddress;
     private final Address feedAddress;
     private long undoCount;
@@ -303,14 +303,17 @@ public final class Venue {
             account.setCash(dollars);
             recorder.cashSet(dollars);
         }
-        if (!tellsBalance) {
+        if (toldBalance == null) {
             tellBalance();
         }
     }
 
     private void tellBalance() {
         Account.Balance balance = account.balance();
-        tellsBalance = balance != null;
+        if (balance != null && !balance.equals(toldBalance)) {
+            recorder.balanceTold(balance.freeMicros());
+        }
+        toldBalance = balance;
         if (balance != null) {
             gateway.tell(balance);
             loop().schedule(BALANCE_NS, this::tellBalance);

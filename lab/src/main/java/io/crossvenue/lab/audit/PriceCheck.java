@@ -24,6 +24,7 @@ final class PriceCheck {
     private final RunFacts run;
     private final Violations violations;
     private final PriceExcuses excuses;
+    private final SizeCaps caps;
     private final BestPrices prices = new BestPrices();
 
     private final List<Miss> doubtful = new ArrayList<>();
@@ -42,6 +43,7 @@ final class PriceCheck {
         this.run = run;
         this.violations = violations;
         excuses = new PriceExcuses(run, prices);
+        caps = new SizeCaps(run);
     }
 
     /** Call it for every best price before the first order. */
@@ -55,12 +57,10 @@ final class PriceCheck {
         }
         Line submit = parent.submit;
         excuses.add(parent);
+        caps.add(parent);
         Line ending = parent.ending();
-        if (submit == null
-                || ending == null
-                || !submit.ioc
-                || submit.reduceOnly
-                || !couldChoose(parent, submit, ending.t)) {
+        if (submit == null || ending == null || !submit.ioc || !couldChoose(parent, submit, ending.t)) {
+
             return;
         }
         for (String venue : run.venueNames()) {
@@ -70,7 +70,6 @@ final class PriceCheck {
             Standing best = prices.standing(side, from, ending.t);
             if (best != null
                     && submit.mayUse(venue)
-                    && ending.t < facts.fundedSince
                     && !parent.venues().contains(venue)
                     && !facts.unsteady.meets(from, ending.t)
                     && best.withinLimit(submit) >= best.worstFee()) {
@@ -85,8 +84,9 @@ final class PriceCheck {
     /** Call it once every order has been added. */
     void check() {
         for (Miss miss : doubtful) {
-            if ((endedShort(miss) && excuses.onOfferAtItsEnd(miss) > 0)
-                    || paidMore(miss, t -> excuses.onOfferAt(miss, t))) {
+            long most = caps.most(miss);
+            if ((endedShort(miss) && Math.min(most, excuses.onOfferAtItsEnd(miss)) > 0)
+                    || paidMore(miss, t -> Math.min(most, excuses.onOfferAt(miss, t)))) {
                 violations.add(
                         "price-passed-over",
                         miss.parent.id + " filled " + Line.contracts(miss.parent.filled()) + " of "

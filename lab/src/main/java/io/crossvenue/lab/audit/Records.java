@@ -94,7 +94,7 @@ final class Records {
                 case "start" -> facts.started(t);
                 case "state" -> facts.state(fields);
                 case "close" -> facts.upset(t);
-                case "cash" -> facts.fundedSince = Math.min(facts.fundedSince, t);
+                case "balance" -> facts.freeCash.put(t, fields.money("free"));
                 case "resolve" -> positions.resolved(venue, fields);
                 case "best" -> prices.read(venue, fields);
                 case "withheld" -> byOrder.add(ofChild(Kind.WITHHELD, venue, fields));

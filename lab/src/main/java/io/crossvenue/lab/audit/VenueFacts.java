@@ -37,8 +37,8 @@ final class VenueFacts {
     /** It answers "not found" for an order that it has rejected, so nobody who missed the reject can tell that from a lost order. */
     boolean forgetsRejects;
 
-    /** From then on the desk had a balance there, which may have been too low for any order. */
-    long fundedSince = Spans.FOR_EVER;
+    /** The desk's free cash there, by when the venue reported it. It is empty if the venue takes any order. */
+    final NavigableMap<Long, Long> freeCash = new TreeMap<>();
 
     private String finality = "";
     private boolean exactExpiry;

@@ -21,6 +21,9 @@ class PriceCheckTest {
     static Stream<Named<RunRecords>> passedOver() {
         return Stream.of(
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
+                named("birch had the cash for it", withFreeCash("51")),
+                named("birch had the cash for a part", withFreeCash("20")),
+                named("a close passed over a venue where it was short", closesAShortOn("birch")),
                 named("it filled nothing", offer(unfilled(IOC), "0.52", 4_000, 6_000)),
                 named(
                         "the offer stood in two parts",
@@ -128,6 +131,8 @@ class PriceCheckTest {
 
     static Stream<Named<RunRecords>> explained() {
         return Stream.of(
+                named("birch had too little cash", withFreeCash("0.40")),
+                named("a close held nothing on birch", closesAShortOn("alder")),
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
                 named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
@@ -514,5 +519,24 @@ class PriceCheckTest {
                 .fill(filledMs, "cedar", "N-1", 100, "0.49", "0")
                 .done(filledMs, "cedar", "N-1", "filled")
                 .report(5_020, "N", "filled", 100);
+    }
+
+    private static RunRecords withFreeCash(String dollars) {
+        return offer(
+                pays("0.52").line("venues/birch.jsonl", 100, "balance", "'free':'" + dollars + "'"),
+                "0.50",
+                4_000,
+                6_000);
+    }
+
+    private static RunRecords closesAShortOn(String venue) {
+        String keys = "'contract':'C0','side':'sell','size':100," + IOC;
+        return offer(unfilled(IOC + ",'reduceOnly':true"), "0.50", 4_000, 6_000)
+                .client(100, "submit", "'key':'L/S','limit':'0.40'," + keys)
+                .ack(101, "L/S", "S")
+                .venue(102, venue, "order", "S-1", keys)
+                .fill(103, venue, "S-1", 100, "0.50", "0")
+                .done(103, venue, "S-1", "filled")
+                .report(105, "S", "filled", 100);
     }
 }

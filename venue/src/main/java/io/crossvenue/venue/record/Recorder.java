@@ -235,6 +235,13 @@ public final class Recorder {
         line("cash", () -> json.writeStringField("cash", dollars.toPlainString()));
     }
 
+    public void balanceTold(long freeMicros) {
+        line(
+                "balance",
+                () -> json.writeStringField(
+                        "free", BigDecimal.valueOf(freeMicros, 6).toPlainString()));
+    }
+
     /** The book updates made since the last such line. */
     public void stats(long updates) {
         line("stats", () -> json.writeNumberField("updates", updates));
