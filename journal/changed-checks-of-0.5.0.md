@@ -71,6 +71,19 @@ Commit 932c57fc unmarked four tests and fixed nothing. Three now assert the unwa
 Two are wrong answers to a user: the repeat of a forgotten order trades again after a waiver, and an order that needs over 32 small bites passes a price over.
 The other seven marks that went have a fix each.
 
+## Positions
+A second model-run reviewer, who wrote none of the changes, checked these, and wrote the mends. Nobody else has checked the mends.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `ContractLifeTest`, a name that was held at its end | The name may now return, where it was refused. | Different by design, and as exact: the limit shows that the new position starts at 0. |
+| `ContractLifeTest` and `ClosingTimeTest`, removing a symbol | It no longer takes a result away. | Stricter. Both now require that the contract stays closed, and one adds a failover. |
+| `OrderStoreContract` | It reads holdings by pages, since their index by contract is gone. | As strict, and it allows one kind of leftover row fewer. |
+| `BusyFoldersTest` | It repeated an adjustment until that was booked. | **Looser than needed,** since it would hide an acknowledged change that was lost. The test reopened the folder with the seed that had written it, so the router drew the same tokens and took new changes for repeats. It now has another seed, and adjusts once. |
+| `ClosingCheck` | New. It excused a close that filled after a later ordinary order. | **Looser than the promise.** The excuse is gone, and the router is fixed. |
+| `PriceCheck` | It skipped `reduceOnly` orders, and every venue that had a balance. | **Looser than needed.** It now excuses only the size beyond the venue's recorded free cash or the trader's position there. One excuse is new: a venue that has been queried about, or kept back a reply to, the trader's open close. |
+| The draws on seeds divisible by 3, 4 and 5 | They add results, closes and low cash. | They take no fault away, and other seeds draw nothing new. But they do thin the traffic: a quarter of the orders on seeds divisible by 4 become closes, which are refused if nothing is held, and on those divisible by 3 one contract stops in the second half. Low cash also hid a venue from the price check, until the mend above. Two seeds in five have none of the three. A seed that is kept for an old bug, and is divisible by one of these, no longer takes its old course. |
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

@@ -6,7 +6,7 @@ A position that read as flat was +4,943 on three venues and −4,943 on two.
 | Option | For | Against |
 |---|---|---|
 | More counters in the archive | They cost no memory. | A moving average depends on the order of fills, and the archive sees orders only as they finish. Every closing child would wait for a read of the disk. An answer would join the disk and the ledger, and need one cursor for both. |
-| **Rows in the ledger** | The log gives one order of booking. A close, a limit and a cursor read one state, and a retired contract's rows simply go. | They cost memory, and make snapshots larger. |
+| **Rows in the ledger** | The log gives one order of booking. A close, a limit and a cursor read one state. | They cost memory, and make snapshots larger. |
 
 Only the second was built. A row is an array of bytes in its trader's sorted arrays, which are copied at their first change after a reader has seen them.
 Payouts are not stored in the rows, because a result can be corrected or withdrawn. They are applied at each read, and for good when the contract retires.
@@ -34,6 +34,17 @@ The sums were the worst reads. Each kept its venues' sizes in a `TreeMap`. With 
 The sum by trader rose from 590 and 780 to 770 and 880. Running totals for each contract would make three of the sums quick, at a cost to every fill, and have not been tried.
 
 On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no positions and 2.4 ms with 200. The shard's thread spent 0.12 and 0.64 ms on it. The effect on a busy shard has not been measured.
+
+## The statement
+
+It works back from the present rows through the kept orders. Its first form changed days that were over: profit was a running total at the present mark, a corrected result moved the whole payout, and retiring a contract blanked its rows.
+Now a result keeps the words that it replaced, a retired row stays out of sight until its name is freed, and profit is what the day realized. That needs the cost at each cut-off.
+
+| Option | Result |
+|---|---|
+| Store each fill's realized profit | It is exact, but every fill pays for it in the log and the archive. Not built. |
+| Run the average backwards | A position that reaches zero forgets its average. |
+| **Book the kept trades again** | It is exact for a position that began within retention. For an older one, bisection finds the first cost that leads to the present one, and the figure is left empty if many do. |
 
 ## The audit
 

@@ -83,9 +83,9 @@ class PositionCommandsTest {
         String command = "admin statement --cut-off " + cut.toLocalTime() + " --date ";
 
         assertThat(terminal.ok(command + cut.toLocalDate()))
-                .contains("T0,C2,alder,0,1,40,0,0.00,0.00,-10.00,40,1.00,30.00");
+                .contains("T0,C2,alder,0,1,40,0,0.00,0.00,-10.00,40,10.00,0.00");
         assertThat(terminal.ok(command + cut.toLocalDate().plusDays(1)))
-                .contains("T0,C2,alder,40,1,100,0,1.75,140.00,88.25,0,1.00,78.25");
+                .contains("T0,C2,alder,40,1,100,0,1.75,140.00,88.25,0,0.00,78.25");
         assertThat(terminal.ok(command + cut.toLocalDate().plusDays(2))).doesNotContain("C2");
         assertThat(terminal.refused("admin statement --date 2020-01-01")).contains("retentionDays");
     }

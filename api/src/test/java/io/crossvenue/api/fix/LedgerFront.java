@@ -51,6 +51,7 @@ import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
@@ -624,7 +625,7 @@ final class LedgerFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+    public CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros) {
         throw new UnsupportedOperationException();
     }
 

@@ -41,6 +41,7 @@ import io.crossvenue.core.order.Trimmed;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.Grouping;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.call.Call;
@@ -394,7 +395,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+    public CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

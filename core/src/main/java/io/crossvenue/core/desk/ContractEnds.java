@@ -47,10 +47,15 @@ public final class ContractEnds {
         return retired.values();
     }
 
-    List<Payout> payouts() {
-        return resolutions.values().stream()
-                .flatMap(resolution -> resolution.words().stream())
+    /** The retired names that the earlier desk had taken, and that have been freed since. */
+    public List<String> freedSince(ContractEnds earlier) {
+        return retired.differences(earlier.retired).stream()
+                .filter(name -> earlier.retired(name) != null)
                 .toList();
+    }
+
+    List<Payout> payouts() {
+        return resolutions.values().stream().flatMap(Resolution::history).toList();
     }
 
     ContractEnds resolving(List<Payout> payouts, long atMicros) {
@@ -64,10 +69,9 @@ public final class ContractEnds {
     }
 
     ContractEnds dropping(String contract, Predicate<Payout> dropped) {
-        List<Payout> kept =
-                resolution(contract).words().stream().filter(dropped.negate()).toList();
+        Resolution kept = resolution(contract).without(dropped);
         Map<String, @Nullable Resolution> edit = new HashMap<>();
-        edit.put(contract, kept.isEmpty() ? null : new Resolution(kept));
+        edit.put(contract, kept.isEmpty() ? null : kept);
         return new ContractEnds(resolutions.with(edit), retired);
     }
 

@@ -4,6 +4,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * The last {@link Payout} that each venue has reported for one contract, and the last that operators have given for each
  * venue or for all. Both are kept, because a venue repeats its word at every reconnection, and that must not undo an
  * operator's correction.
+ *
+ * @param replaced the latest of the words that these have replaced, the oldest first, which statements of earlier days need
  */
-public record Resolution(List<Payout> words) {
-    public static final Resolution NONE = new Resolution(List.of());
+public record Resolution(List<Payout> words, List<Payout> replaced) {
+    public static final Resolution NONE = new Resolution(List.of(), List.of());
+
+    private static final int REPLACED_MAX = 100;
 
     public boolean isEmpty() {
         return words.isEmpty();
@@ -52,12 +57,42 @@ public record Resolution(List<Payout> words) {
     Resolution with(Payout word, long nowMicros) {
         Payout dated = word.atMicros() == 0 ? word.at(Math.max(nowMicros, lastMicros() + 1)) : word;
         return isNews(dated)
-                ? new Resolution(Stream.concat(words.stream().filter(old -> !dated.replaces(old)), Stream.of(dated))
-                        .toList())
+                ? new Resolution(
+                        Stream.concat(words.stream().filter(old -> !dated.replaces(old)), Stream.of(dated))
+                                .toList(),
+                        latest(Stream.concat(replaced.stream(), words.stream().filter(dated::replaces))))
                 : this;
     }
 
     boolean isNews(Payout dated) {
         return words.stream().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
+    }
+
+    /** As it stood just before that time. */
+    public Resolution before(long micros) {
+        Resolution then = NONE;
+        for (Payout word : history().filter(word -> word.atMicros() < micros).toList()) {
+            then = then.with(word, micros);
+        }
+        return then;
+    }
+
+    /** Saving these in turn makes this resolution. */
+    Stream<Payout> history() {
+        return Stream.concat(replaced.stream(), words.stream());
+    }
+
+    Resolution without(Predicate<Payout> dropped) {
+        return new Resolution(
+                words.stream().filter(dropped.negate()).toList(),
+                replaced.stream().filter(dropped.negate()).toList());
+    }
+
+    private static List<Payout> latest(Stream<Payout> old) {
+        List<Payout> all = old.sorted(Comparator.comparingLong(Payout::atMicros)
+                        .thenComparing(Payout::venue)
+                        .thenComparing(Payout::reported))
+                .toList();
+        return all.subList(Math.max(0, all.size() - REPLACED_MAX), all.size());
     }
 }

@@ -26,6 +26,15 @@ public record Cost(long size, long basisMicros, long boughtMicros, long soldMicr
                 : new Cost(left, leftMicros, priceMicros, averageMicros());
     }
 
+    /** A trade that has been booked now has other figures. */
+    Cost corrected(Booking was, Booking now) {
+        long more = now.size() - was.size();
+        Cost repriced = reprice(was.size(), now.price() - was.price());
+        return Math.abs(now.size()) < Math.abs(was.size())
+                ? repriced.bust(-more, now.price())
+                : repriced.trade(more, now.price());
+    }
+
     /** A trade that added to the position comes out at its own price. One that closed some brings them back at their cost. */
     Cost bust(long traded, int price) {
         long left = size - traded;

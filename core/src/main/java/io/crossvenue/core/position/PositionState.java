@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +24,12 @@ public record PositionState(@Nullable Start start, List<String> venues, long has
      * @param archivedThrough orders that had ended by this version had left memory, so only their net size is known
      * @param carrying those sizes have yet to be read from the archive
      */
-    public record Start(int shard, int shards, long archivedThrough, boolean carrying) {}
+    public record Start(int shard, int shards, long archivedThrough, boolean carrying) {
+        /** Whether the order's trades count only as carried size. */
+        boolean carries(Order order) {
+            return order.isFinal() && order.ended().version() <= archivedThrough;
+        }
+    }
 
     /** A row for each of the contracts. */
     public record OfTrader(String trader, List<String> contracts, List<byte[]> rows, RetiredTotal retired) {

@@ -15,6 +15,12 @@ final class PositionTable {
     /** An array's header and padding, and the references to a row in its portfolio and its contract. */
     private static final int ROW_OVERHEAD_BYTES = 36;
 
+    /**
+     * Statements need a retired position until its contract's name is freed. It is kept under this prefix, which no name has
+     * and which sorts before all of them.
+     */
+    static final String RETIRED = " ";
+
     private final List<String> venues;
     private final Map<String, Portfolio> traders = new HashMap<>();
     private final Map<String, DeskHolding> contracts = new HashMap<>();
@@ -63,7 +69,9 @@ final class PositionTable {
     }
 
     List<String> contracts() {
-        return new ArrayList<>(contracts.keySet());
+        return contracts.keySet().stream()
+                .filter(name -> !name.startsWith(RETIRED))
+                .toList();
     }
 
     long bytes() {
@@ -95,14 +103,26 @@ final class PositionTable {
 
     /** Moves what each trader made in the contract into that trader's lasting total. */
     void retire(String contract, Resolution results) {
+        String keptAs = RETIRED + contract;
         for (String trader : in(contract).traders()) {
-            RetiredTotal made =
-                    RetiredTotal.of(Valuation.of(contract, get(trader, contract), results, Valuation.NO_MARK));
+            TraderPosition last = get(trader, contract);
+            change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
+            RetiredTotal made = RetiredTotal.of(Valuation.of(contract, last, results, Valuation.NO_MARK));
             changeable(trader).retire(made);
             hash += hashOf(trader, made);
             change(trader, contract, TraderPosition::onlyOpenOrders);
         }
         keep(contract, in(contract).onlyOpenOrders());
+    }
+
+    void changeRetired(String trader, String contract, UnaryOperator<TraderPosition> change) {
+        change(trader, RETIRED + contract, kept -> kept.hasTraded() ? change.apply(kept) : kept);
+    }
+
+    void forgetRetired(String contract) {
+        String keptAs = RETIRED + contract;
+        in(keptAs).traders().forEach(trader -> change(trader, keptAs, kept -> TraderPosition.NONE));
+        contracts.remove(keptAs);
     }
 
     private Portfolio changeable(String trader) {

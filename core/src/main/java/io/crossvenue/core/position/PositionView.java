@@ -1,5 +1,7 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.desk.Desk;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,7 +30,7 @@ public final class PositionView {
         if (own == null) {
             return List.of();
         }
-        int from = own.placeAfter(after);
+        int from = Math.max(own.placeAfter(after), own.placeAfter(PositionTable.RETIRED + Character.MAX_VALUE));
         return own.contracts().subList(from, Math.min(own.contracts().size(), from + limit));
     }
 
@@ -49,6 +51,16 @@ public final class PositionView {
                 }
             }
         });
+    }
+
+    /** They include those in retired contracts whose names are still taken. */
+    public List<VenueStake> stakes(Desk desk) {
+        List<VenueStake> stakes = new ArrayList<>();
+        forEach(
+                name -> true,
+                (trader, name, position) ->
+                        stakes.addAll(VenueStake.of(trader, name.replace(PositionTable.RETIRED, ""), position, desk)));
+        return stakes;
     }
 
     /** Of all its traders together. */

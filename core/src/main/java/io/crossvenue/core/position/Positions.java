@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,6 +84,12 @@ public final class Positions {
         }
     }
 
+    /** How they began. Throws a {@link Refusal} until they are complete. */
+    public PositionState.Start start() {
+        requireComplete();
+        return Objects.requireNonNull(start);
+    }
+
     /** Names a position in the contract that no result has paid out. Empty if there is none. */
     public Optional<String> unpaid(String contract, Resolution results) {
         requireComplete();
@@ -137,6 +144,7 @@ public final class Positions {
 
     /** Books new adjustments, and retires the positions in the contracts that have left the desk. */
     public void deskChanged(Desk before, Desk next, List<String> retired) {
+        next.ends().freedSince(before.ends()).forEach(table::forgetRetired);
         // Adjustments also go when a retired name is freed, and by then they are part of a lasting total.
         before.adjustments().notIn(next.adjustments()).stream()
                 .filter(lost -> before.contract(lost.contract()) != null && next.contract(lost.contract()) != null)
@@ -153,9 +161,10 @@ public final class Positions {
         boolean traded = firstFill < order.fills().size()
                 || firstCorrection < order.corrections().size();
         if (opened != 0 || traded) {
-            table.change(
+            change(
                     order.key().trader(),
                     order.key().contract(),
+                    desk,
                     position -> archived(order)
                             ? position.plusCarried(order.netYesSince(bookedThrough))
                             : withTrades(
@@ -187,12 +196,20 @@ public final class Positions {
         if (start != null && OrderIds.shardOfContract(adjustment.contract(), start.shards()) == start.shard()) {
             Booking trade = Booking.of(adjustment);
             Booking nothing = new Booking(trade.venue(), 0, trade.price(), 0);
-            table.change(
+            change(
                     adjustment.trader(),
                     adjustment.contract(),
+                    desk,
                     position -> (sign > 0 ? position.plus(trade) : position.corrected(trade, nothing))
                             .plusCarried(adjustment.carried() ? -sign * trade.size() : 0));
             retireIfGone(adjustment.contract(), desk);
+        }
+    }
+
+    private void change(String trader, String contract, Desk desk, UnaryOperator<TraderPosition> change) {
+        table.change(trader, contract, change);
+        if (desk.contract(contract) == null) {
+            table.changeRetired(trader, contract, change);
         }
     }
 
@@ -200,11 +217,14 @@ public final class Positions {
     private void retireIfGone(String contract, Desk desk) {
         if (desk.contract(contract) == null) {
             table.retire(contract, desk.ends().lastResults(contract));
+            if (desk.ends().retired(contract) == null) {
+                table.forgetRetired(contract);
+            }
         }
     }
 
     private boolean archived(Order order) {
-        return start != null && order.isFinal() && order.ended().version() <= start.archivedThrough();
+        return start != null && start.carries(order);
     }
 
     private static <T> int firstAfter(List<T> trades, ToLongFunction<T> versionOf, long version) {

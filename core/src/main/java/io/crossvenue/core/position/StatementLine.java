@@ -1,123 +1,133 @@
 package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Adjustment;
-import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** One trader's span of time in one contract on one venue. It starts from the stake as it is now, and takes off what was booked since. */
-public final class StatementLine {
+final class StatementLine {
     private final long fromMicros;
     private final long toMicros;
+    private final VenueStake stake;
+    private final long keptSinceMicros;
 
-    /** Null if the contract has retired, and so only the span's trades are known. */
-    private final @Nullable VenueStake stake;
+    /** Null if the costs cannot be known. */
+    private @Nullable List<CostHistory.Entry> entries;
 
     private long opening;
     private long closing;
-    private long closingCashMicros;
     private long trades;
     private long bought;
     private long sold;
     private long feesMicros;
     private long tradeCashMicros;
 
-    public StatementLine(long fromMicros, long toMicros, @Nullable VenueStake stake) {
+    StatementLine(long fromMicros, long toMicros, VenueStake stake, long keptSinceMicros) {
         this.fromMicros = fromMicros;
         this.toMicros = toMicros;
         this.stake = stake;
-        if (stake != null) {
-            opening = stake.size();
-            closing = stake.size();
-            closingCashMicros = stake.cashMicros();
-            for (Adjustment each : stake.adjustments()) {
-                trade(
-                        stake.venue().isEmpty() ? new Booking("", -each.size(), 0, 0) : Booking.of(each),
-                        each.atMicros());
-            }
+        this.keptSinceMicros = keptSinceMicros;
+        entries = stake.costed() ? new ArrayList<>() : null;
+        opening = stake.cost().size();
+        closing = opening;
+        for (Adjustment each : stake.adjustments()) {
+            add(new CostHistory.Entry(
+                    each.atMicros(),
+                    0,
+                    null,
+                    stake.venue().isEmpty() ? new Booking("", -each.size(), 0, 0) : Booking.of(each)));
         }
     }
 
-    /** Call it for each trade that the stake counts, and that may be from the span or later. */
-    public void trade(Booking trade, long atMicros) {
-        trades += inSpan(atMicros) ? 1 : 0;
-        count(trade, 1, atMicros);
+    /**
+     * Call it for all that the stake counts. A correction counts when it was booked, so a bust of an earlier day's purchase is
+     * a negative one. Returns whether it keeps the entry.
+     */
+    boolean add(CostHistory.Entry entry) {
+        opening -= entry.atMicros() >= fromMicros ? entry.size() : 0;
+        closing -= entry.atMicros() >= toMicros ? entry.size() : 0;
+        if (entry.atMicros() >= fromMicros && entry.atMicros() < toMicros) {
+            count(entry.now(), 1);
+            if (entry.was() == null) {
+                trades++;
+            } else {
+                count(entry.was(), -1);
+            }
+        }
+        return entries != null && entries.add(entry);
     }
 
-    /** The same for a correction. It counts when it was booked, so a bust of an earlier day's purchase is a negative one. */
-    public void correct(Booking was, Booking now, long atMicros) {
-        count(was, -1, atMicros);
-        count(now, 1, atMicros);
+    /** Returns how many trades that frees. */
+    int forgetCosts() {
+        int freed = entries == null ? 0 : entries.size() - stake.adjustments().size();
+        entries = null;
+        return freed;
     }
 
     /** Whether anything was held or booked in the span. */
-    public boolean isActive() {
+    boolean isActive() {
         return heldAt(fromMicros, opening) != 0
                 || trades != 0
                 || bought != 0
                 || sold != 0
                 || tradeCashMicros != 0
-                || feesMicros != 0;
+                || feesMicros != 0
+                || payoutsMicros() != 0;
     }
 
-    /** The opening position, trades, bought, sold, fees, payouts, cash, closing position, mark and profit to date. What is not known is empty. */
-    public List<String> cells() {
-        boolean known = stake != null;
-        long held = heldAt(toMicros, closing);
-        long payoutsMicros = paidBy(toMicros, closing) - paidBy(fromMicros, opening);
-        long markMicros = markMicros();
-        boolean valued = stake != null && stake.costed() && (held == 0 || markMicros != Valuation.NO_MARK);
+    /**
+     * The contract, venue, opening position, trades, bought, sold, fees, payouts, cash, closing position, its cost, and the
+     * profit realized in the span. The last two are empty if a cost is not known.
+     */
+    List<String> cells() {
+        CostHistory costs = entries == null ? null : new CostHistory(stake, entries, keptSinceMicros);
+        OptionalLong openingCost = costAt(costs, fromMicros, opening);
+        OptionalLong closingCost = costAt(costs, toMicros, closing);
+        long cashMicros = tradeCashMicros + payoutsMicros();
         return List.of(
-                known ? Sizes.text(heldAt(fromMicros, opening)) : "",
+                stake.contract(),
+                stake.venue(),
+                Sizes.text(heldAt(fromMicros, opening)),
                 Long.toString(trades),
                 Sizes.text(bought),
                 Sizes.text(sold),
                 Dollars.moneyText(feesMicros),
-                known ? Dollars.moneyText(payoutsMicros) : "",
-                Dollars.moneyText(tradeCashMicros + payoutsMicros),
-                known ? Sizes.text(held) : "",
-                markMicros == Valuation.NO_MARK ? "" : Dollars.moneyText(markMicros),
-                valued ? Dollars.moneyText(closingCashMicros + Sizes.totalMicros(markMicros, closing)) : "");
+                Dollars.moneyText(payoutsMicros()),
+                Dollars.moneyText(cashMicros),
+                Sizes.text(heldAt(toMicros, closing)),
+                closingCost.isPresent() ? Dollars.moneyText(closingCost.getAsLong()) : "",
+                stake.costed() && openingCost.isPresent() && closingCost.isPresent()
+                        ? Dollars.moneyText(cashMicros + closingCost.getAsLong() - openingCost.getAsLong())
+                        : "");
     }
 
-    private void count(Booking trade, int sign, long atMicros) {
-        opening -= atMicros >= fromMicros ? sign * trade.size() : 0;
-        if (inSpan(atMicros)) {
-            bought += sign * Math.max(0, trade.size());
-            sold += sign * Math.max(0, -trade.size());
-            feesMicros += sign * trade.feeMicros();
-            tradeCashMicros += sign * trade.cashMicros();
-        } else if (atMicros >= toMicros) {
-            closing -= sign * trade.size();
-            closingCashMicros -= sign * trade.cashMicros();
+    private void count(Booking trade, int sign) {
+        bought += sign * Math.max(0, trade.size());
+        sold += sign * Math.max(0, -trade.size());
+        feesMicros += sign * trade.feeMicros();
+        tradeCashMicros += sign * trade.cashMicros();
+    }
+
+    private OptionalLong costAt(@Nullable CostHistory costs, long micros, long size) {
+        if (heldAt(micros, size) == 0) {
+            return OptionalLong.of(0);
         }
+        return costs == null ? OptionalLong.empty() : costs.basisBefore(micros);
     }
 
-    private boolean inSpan(long micros) {
-        return micros >= fromMicros && micros < toMicros;
-    }
-
-    /** Past prices are not kept, so this is the payout if there is one by now, and otherwise the present mark. */
-    private long markMicros() {
-        Payout payout = payoutBefore(Long.MAX_VALUE);
-        return payout != null
-                ? payout.price() * Dollars.MICROS_PER_PRICE_UNIT
-                : stake == null ? Valuation.NO_MARK : stake.markMicros();
+    private long payoutsMicros() {
+        return paidBy(toMicros, closing) - paidBy(fromMicros, opening);
     }
 
     private long heldAt(long micros, long size) {
-        return payoutBefore(micros) == null ? size : 0;
+        return stake.payoutBefore(micros).isEmpty() ? size : 0;
     }
 
     private long paidBy(long micros, long size) {
-        Payout payout = payoutBefore(micros);
-        return payout == null ? 0 : Sizes.valueMicros(payout.price(), size);
-    }
-
-    private @Nullable Payout payoutBefore(long micros) {
-        Payout payout = stake == null ? null : stake.payout();
-        return payout != null && payout.atMicros() < micros ? payout : null;
+        return Sizes.valueMicros(stake.payoutBefore(micros).orElse(0), size);
     }
 }

@@ -64,14 +64,11 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, long ope
 
     /** A trade that has been booked now has other figures. */
     TraderPosition corrected(Booking was, Booking now) {
-        long more = now.size() - was.size();
-        UnaryOperator<Cost> correction = held -> {
-            Cost repriced = held.reprice(was.size(), now.price() - was.price());
-            return Math.abs(now.size()) < Math.abs(was.size())
-                    ? repriced.bust(-more, now.price())
-                    : repriced.trade(more, now.price());
-        };
-        return change(now.venue(), correction, now.cashMicros() - was.cashMicros(), now.feeMicros() - was.feeMicros());
+        return change(
+                now.venue(),
+                held -> held.corrected(was, now),
+                now.cashMicros() - was.cashMicros(),
+                now.feeMicros() - was.feeMicros());
     }
 
     TraderPosition plusOpen(Side side, long size) {

@@ -6,7 +6,7 @@ import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.OptionalInt;
 
 /**
  * A trader's part of a contract on one venue, before any payout. A statement works back from it.
@@ -17,15 +17,13 @@ import org.jspecify.annotations.Nullable;
 public record VenueStake(
         String contract,
         String venue,
-        long size,
+        Cost cost,
         long cashMicros,
         boolean costed,
-        long markMicros,
-        @Nullable Payout payout,
+        Resolution results,
         List<Adjustment> adjustments) {
-    public static List<VenueStake> of(
-            String trader, String contract, TraderPosition position, Desk desk, long markMicros) {
-        Resolution results = desk.ends().resolution(contract);
+    public static List<VenueStake> of(String trader, String contract, TraderPosition position, Desk desk) {
+        Resolution results = desk.ends().lastResults(contract);
         List<Adjustment> booked = desk.adjustments().of(trader, contract);
         List<Adjustment> placings = booked.stream().filter(Adjustment::carried).toList();
         List<VenueStake> stakes = new ArrayList<>();
@@ -33,21 +31,28 @@ public record VenueStake(
             stakes.add(new VenueStake(
                     contract,
                     part.venue(),
-                    part.cost().size(),
+                    part.cost(),
                     part.cashMicros(),
                     position.carried() == 0,
-                    markMicros,
-                    results.on(part.venue()),
+                    results,
                     booked.stream()
                             .filter(each -> each.venue().equals(part.venue()))
                             .toList()));
         }
         if (position.carried() != 0 || !placings.isEmpty()) {
-            Payout agreed = results.agreedPrice().isEmpty()
-                    ? null
-                    : results.on(results.words().get(0).venue());
-            stakes.add(new VenueStake(contract, "", position.carried(), 0, false, markMicros, agreed, placings));
+            stakes.add(
+                    new VenueStake(contract, "", new Cost(position.carried(), 0, 0, 0), 0, false, results, placings));
         }
         return stakes;
+    }
+
+    /** What YES paid, by the results of that time. Carried size is paid only where all venues agree. */
+    OptionalInt payoutBefore(long micros) {
+        Resolution then = results.before(micros);
+        if (venue.isEmpty()) {
+            return then.agreedPrice();
+        }
+        Payout payout = then.on(venue);
+        return payout == null ? OptionalInt.empty() : OptionalInt.of(payout.price());
     }
 }

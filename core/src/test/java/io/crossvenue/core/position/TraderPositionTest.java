@@ -58,7 +58,10 @@ class TraderPositionTest {
         TraderPosition hedged = TraderPosition.NONE.plus(CHEAP).plus(new Booking("birch", -100_00, 4_500, 0));
 
         Valuation paid = Valuation.of(
-                "C0", hedged, new Resolution(List.of(new Payout("C0", "alder", 10_000, true, 1))), Valuation.NO_MARK);
+                "C0",
+                hedged,
+                new Resolution(List.of(new Payout("C0", "alder", 10_000, true, 1)), List.of()),
+                Valuation.NO_MARK);
 
         assertThat(paid.byVenue()).isEqualTo(Map.of("alder", 0L, "birch", -100_00L));
         assertThat(paid.size()).isEqualTo(-100_00);

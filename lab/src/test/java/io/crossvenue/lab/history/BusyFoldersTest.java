@@ -91,6 +91,7 @@ class BusyFoldersTest extends ReleasedFolders {
             Desk desk = routers.ask(front -> CompletableFuture.completedFuture(front.desk()));
             assertThat(desk.contract("C1").termsOn("alder").minSize()).isEqualTo(5_00);
             HALVES.forEach(half -> checkFix(routers, half));
+            checkStatement(routers, orders);
             checkPositions(routers, orders);
             checkHolding(routers, orders);
         }
@@ -101,6 +102,16 @@ class BusyFoldersTest extends ReleasedFolders {
                         .was()
                         .nextOut())
                 .isEqualTo(42);
+    }
+
+    /** It begins before the first trade, so nothing was held, whichever release booked each trade. */
+    private static void checkStatement(Routers routers, List<Order> orders) {
+        long firstMicros =
+                orders.stream().mapToLong(Order::createdAtMicros).min().orElseThrow();
+
+        assertThat(StatementTest.rows(routers, firstMicros, Long.MAX_VALUE))
+                .isNotEmpty()
+                .allMatch(row -> row.split(",", -1)[2].equals("0"));
     }
 
     private static void checkPositions(Routers routers, List<Order> orders) {
@@ -116,12 +127,7 @@ class BusyFoldersTest extends ReleasedFolders {
         for (Valuation row : held.stream().filter(each -> each.carried() != 0).toList()) {
             Adjustment placing = new Adjustment(
                     row.name(), "ann", row.name(), "alder", row.carried(), 5_000, 0, "", "operator", 0, true);
-            // This world has the seed of the one that wrote the folder, so its first changes have tokens that pass for
-            // repeats.
-            routers.await(() -> routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))))
-                            .adjustments()
-                            .get(placing.id())
-                    != null);
+            routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))));
             Valuation placed = routers.ask(front -> front.positions("ann", row.name(), "", 1))
                     .rows()
                     .get(0);

@@ -83,7 +83,9 @@ abstract class ReleasedFolders {
 
     /** RocksDB works in the real data folder, and all else in a copy of it on the virtual disk. */
     Routers start() throws IOException {
-        Routers routers = new Routers(1, id -> config.settings(id), host -> archive -> {
+        // The folders were written with seed 1. The same seed would draw the same tokens, and new changes would pass
+        // for repeats.
+        Routers routers = new Routers(2 + stores.size(), id -> config.settings(id), host -> archive -> {
             stores.add(OrderStore.ROCKSDB.open(archive));
             return stores.get(stores.size() - 1);
         });

@@ -12,8 +12,8 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Valuation;
-import io.crossvenue.core.position.VenueStake;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
@@ -103,8 +103,8 @@ public sealed interface Notice {
     /** By venue, for those that have reported one to the shard's leader. */
     record BalancesAre(long id, Map<String, VenueFunds.Balance> balances) implements Notice {}
 
-    /** A trader's stakes, which count the shard's trades through this version. */
-    record StakesAre(long id, List<VenueStake> stakes, long version) implements Notice {}
+    /** A trader's stakes on one shard. */
+    record StakesAre(long id, Stakes stakes) implements Notice {}
 
     /** A quote. */
     record QuoteIs(long id, Quote quote) implements Notice {}

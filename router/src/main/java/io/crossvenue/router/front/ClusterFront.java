@@ -27,6 +27,7 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
@@ -367,12 +368,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<Stakes> stakes(String trader, long sinceMicros) {
+    public CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros) {
         return map(
                 readEveryShard(new Call.ShowStakes(trader, sinceMicros), Notice.StakesAre.class),
-                all -> new Stakes(
-                        all.stream().flatMap(part -> part.stakes().stream()).toList(),
-                        new Cursor(all.stream().map(Notice.StakesAre::version).toList())));
+                all -> all.stream().map(Notice.StakesAre::stakes).toList());
     }
 
     @Override

@@ -23,8 +23,8 @@ import io.crossvenue.core.plan.MergedBook;
 import io.crossvenue.core.plan.Quote;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.RetiredTotal;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.Valuation;
-import io.crossvenue.core.position.VenueStake;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
@@ -194,7 +194,7 @@ public interface Front {
     CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract);
 
     /** All of a trader's stakes, for a statement that begins at this time. It fails if the orders since then may not all be kept. */
-    CompletableFuture<Stakes> stakes(String trader, long sinceMicros);
+    CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros);
 
     /** Enters an operator's reduce-only order in a trader's name. It passes that trader's kill switch. */
     CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing);
@@ -277,9 +277,6 @@ public interface Front {
 
     /** Positions, and the cursor from which an order stream gives what they lack. */
     record PositionPage(List<Valuation> rows, RetiredTotal retired, Cursor streamCursor) {}
-
-    /** Stakes, and how far they count each shard's trades. */
-    record Stakes(List<VenueStake> stakes, Cursor counted) {}
 
     /** Either the order that had the id, or until when the id is barred. */
     record CancelledById(@Nullable Accepted order, long barredUntilMicros) {}

@@ -7,6 +7,7 @@ import io.crossvenue.core.ledger.OrderImage;
 import io.crossvenue.core.ledger.OrderTable;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
 import java.util.Iterator;
 import java.util.List;
@@ -46,6 +47,10 @@ public final class CommittedLedger {
 
     List<String> heldContracts() {
         return ledger.get().positions().contracts();
+    }
+
+    PositionState.Start positionsStart() {
+        return ledger.get().positions().start();
     }
 
     History history() {

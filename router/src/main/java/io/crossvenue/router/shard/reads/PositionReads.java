@@ -3,10 +3,11 @@ package io.crossvenue.router.shard.reads;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
+import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.position.TraderPosition;
 import io.crossvenue.core.position.Valuation;
-import io.crossvenue.core.position.VenueStake;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
@@ -89,20 +90,15 @@ public final class PositionReads {
         PositionView view = committed.positions(call.trader());
         Desk desk = committed.desk();
         long version = committed.version();
-        withMarks(
-                view.contractsOf(call.trader(), "", Integer.MAX_VALUE),
-                found -> caller.tellLazily(() -> {
-                    List<VenueStake> stakes = new ArrayList<>();
-                    view.forEach(
-                            contract -> true,
-                            (trader, contract, position) -> stakes.addAll(VenueStake.of(
-                                    trader,
-                                    contract,
-                                    position,
-                                    desk,
-                                    found.getOrDefault(contract, Valuation.NO_MARK))));
-                    return new Notice.StakesAre(caller.id(), stakes, version);
-                }));
+        PositionState.Start start = committed.positionsStart();
+        long keptSinceMicros = Math.max(
+                loop.wallMicros() - retentionMillis * 1_000,
+                committed.history().archiveLostThrough() > 0
+                        ? committed.history().lastLossMicros()
+                        : 0);
+        caller.tellLazily(() -> new Notice.StakesAre(
+                caller.id(),
+                new Stakes(view.stakes(desk), version, start, Math.min(keptSinceMicros, call.sinceMicros()))));
     }
 
     private void sum(Caller caller, Call.SumPositions call) {

@@ -1,0 +1,12 @@
+package io.crossvenue.core.position;
+
+import java.util.List;
+
+/**
+ * One trader's stakes on one shard, and which trades they count.
+ *
+ * @param version they count the shard's trades through this one
+ * @param start tells which orders they count only as carried size
+ * @param keptSinceMicros every order that has traded since then is still kept
+ */
+public record Stakes(List<VenueStake> all, long version, PositionState.Start start, long keptSinceMicros) {}

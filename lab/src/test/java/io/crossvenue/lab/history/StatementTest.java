@@ -1,0 +1,117 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.position.Statement;
+import io.crossvenue.venue.config.Fault;
+import io.crossvenue.venue.config.Faults;
+import io.crossvenue.venue.config.VenueEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class StatementTest {
+    private static final long RETENTION_MILLIS = 20_000;
+
+    private final Routers routers = Routers.keepingOrdersFor(1, RETENTION_MILLIS);
+
+    @Test
+    void aDayThatIsOverStaysTheSameThroughAResultItsCorrectionARetirementAndARestart() {
+        long first = cut();
+        adjust("in", 100, 4_000);
+        adjust("out", -40, 5_000);
+        long second = cut();
+        resolve(10_000);
+        long third = cut();
+        resolve(2_500);
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+
+        assertThat(rows(routers, first, second)).containsExactly("C0,alder,0,2,100,40,0.00,0.00,-20.00,60,24.00,4.00");
+        assertThat(rows(routers, second, third)).containsExactly("C0,alder,60,0,0,0,0.00,60.00,60.00,0,0.00,36.00");
+        assertThat(rows(routers, third, cut())).containsExactly("C0,alder,0,0,0,0,0.00,-45.00,-45.00,0,0.00,-45.00");
+        var positions = routers.ask(front -> front.positions("ann", "", "", 10));
+        assertThat(positions.rows()).isEmpty();
+        assertThat(positions.retired().realizedMicros()).isEqualTo(-5_000_000);
+
+        routers.runFor(2 * RETENTION_MILLIS);
+        long late = cut();
+        assertThat(routers.ask(front -> front.stakes("ann", late)).get(0).all()).isEmpty();
+    }
+
+    @Test
+    void aBustAfterRetirementTakesItsPayoutBack() {
+        long first = cut();
+        routers.play(new VenueEvent.SetFaults(Faults.NONE.with(Fault.BUST, 1), 0.2));
+        routers.trade("bought", 100);
+        resolve(10_000);
+        change(new DeskChange.Retire(List.of(new Retired("C0", 0))));
+        long second = cut();
+        routers.await(() -> routers.order("bought").netFilled() == 0);
+
+        assertThat(rows(routers, first, second)).containsExactly("C0,alder,0,1,100,0,0.00,100.00,50.00,0,0.00,50.00");
+        assertThat(rows(routers, second, cut()))
+                .containsExactly("C0,alder,0,0,-100,0,0.00,-100.00,-50.00,0,0.00,-50.00");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {"100; 200,120.00,0.00", "-40; 60,30.00,8.00", "-100; 0,0.00,20.00", "-150; -50,-35.00,20.00"})
+    void aPositionThatIsOlderThanItsKeptOrdersHasItsCost(long traded, String closingCostAndProfit) {
+        routers.trade("bought", 100);
+        routers.runFor(3 * RETENTION_MILLIS);
+        long from = cut();
+        adjust("today", traded, 7_000);
+
+        assertThat(rows(routers, from, cut()))
+                .singleElement()
+                .asString()
+                .startsWith("C0,alder,100,")
+                .endsWith("," + closingCostAndProfit);
+    }
+
+    @Test
+    void aCostThatLaterTradesHaveLeftNoTraceOfGivesNoProfit() {
+        routers.trade("bought", 100);
+        routers.runFor(3 * RETENTION_MILLIS);
+        long from = cut();
+        adjust("out", -150, 7_000);
+        adjust("flat", 50, 7_000);
+
+        assertThat(rows(routers, from, cut())).containsExactly("C0,alder,100,2,50,150,0.00,0.00,70.00,0,0.00,");
+    }
+
+    static List<String> rows(Routers routers, long fromMicros, long toMicros) {
+        Statement statement =
+                new Statement(fromMicros, toMicros, routers.ask(front -> front.stakes("ann", fromMicros)));
+        routers.allPages((front, at) -> front.orders("ann", false, at, 100)).forEach(statement::add);
+        return statement.rows().stream().map(cells -> String.join(",", cells)).toList();
+    }
+
+    private long cut() {
+        routers.runFor(5);
+        long micros = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        routers.runFor(5);
+        return micros;
+    }
+
+    private void adjust(String id, long contracts, int price) {
+        change(new DeskChange.Adjust(
+                List.of(new Adjustment(id, "ann", "C0", "alder", 100 * contracts, price, 0, "", "ops", 0))));
+    }
+
+    private void resolve(int price) {
+        change(new DeskChange.Resolve(List.of(new Payout("C0", "", price, false, 0))));
+    }
+
+    private void change(DeskChange change) {
+        routers.ask(front -> front.change("ops", change));
+    }
+}
