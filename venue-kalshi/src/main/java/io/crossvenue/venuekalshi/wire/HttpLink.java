@@ -26,13 +26,10 @@ import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
-import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketHandshakeException;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
-import io.netty.handler.codec.http.websocketx.WebSocketVersion;
 import io.netty.util.ReferenceCountUtil;
-import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -116,18 +113,7 @@ public final class HttpLink implements Connection.Handler {
     }
 
     public void requestUpgrade(String path, HttpHeaders headers) {
-        handshake = WebSocketClientHandshakerFactory.newHandshaker(
-                URI.create("ws://" + headers.get(HttpHeaderNames.HOST) + path),
-                WebSocketVersion.V13,
-                null,
-                false,
-                headers,
-                MESSAGE_BYTES_MAX,
-                true,
-                false,
-                -1,
-                false,
-                false);
+        handshake = new SignedHandshake(path, headers, MESSAGE_BYTES_MAX);
         var unused = handshake.handshake(codec);
         drain();
     }
