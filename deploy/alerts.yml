@@ -23,6 +23,12 @@ groups:
         annotations:
           summary: "Shard {{ $labels.shard }} on {{ $labels.instance }} does not vote. Its /v1/status says what it waits for."
 
+      - alert: AuditTrailFailing
+        expr: crossvenue_audit_failing == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit trail. Its log says why. Move old files away if it has no room."
+
       - alert: FrequentElections
         expr: max by (shard) (delta(crossvenue_replica_term[10m])) > 3
         labels: {severity: warn}

@@ -1,7 +1,7 @@
 """An asyncio client for Crossvenue, which repeats calls safely and moves between routers by itself."""
 
 from .client import Client
-from .errors import CrossvenueError, OutcomeUnknown, Refused
+from .errors import CrossvenueError, OutcomeUnknown, Refused, StreamGap
 from .models import Book, Level, Order, Trade
 from .standing import StandingOrder
 from .streams import OrderStream
@@ -16,5 +16,6 @@ __all__ = [
     "OutcomeUnknown",
     "Refused",
     "StandingOrder",
+    "StreamGap",
     "Trade",
 ]

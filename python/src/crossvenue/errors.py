@@ -19,3 +19,11 @@ class OutcomeUnknown(CrossvenueError):
     """An attempt may have taken effect. For a submit, `Client.cancel_by_id` with `client_order_id` settles it."""
 
     client_order_id: str | None = None
+
+
+class StreamGap(Exception):
+    """The drop copy lacks orders that are no longer kept. Iterate the same stream again to go on without them."""
+
+    def __init__(self, shard: int) -> None:
+        super().__init__(f"orders of shard {shard} that ended after the cursor are no longer kept")
+        self.shard = shard

@@ -7,7 +7,7 @@ from contextlib import aclosing, suppress
 
 import aiohttp
 
-from .errors import Refused
+from .errors import Refused, StreamGap
 from .models import Book, Json, Order
 from .routers import Routers, parse
 from .versions import NewestOrders
@@ -61,10 +61,11 @@ class OrderStream:
         self._newest = newest
         self._path = path
         self._told = NewestOrders()
+        self._raised_gaps: set[int] = set()
 
     async def __aiter__(self) -> AsyncGenerator[Order, None]:
         def query() -> dict[str, str]:
-            return {"heartbeat": "true", "cursor": self.cursor}
+            return {"heartbeat": "true", "live": "true", "cursor": self.cursor}
 
         async with aclosing(messages(self._routers, self._path, query)) as stream:
             async for message in stream:
@@ -73,6 +74,11 @@ class OrderStream:
                     if self._told.is_news(order):
                         yield order
                         self._told.merge(order)
+                elif "gap" in message and message["shard"] not in self._raised_gaps:
+                    self._raised_gaps.add(message["shard"])
+                    raise StreamGap(message["shard"])
+                elif "live" in message:
+                    self._raised_gaps.clear()
                 self.cursor = message["cursor"]
 
 

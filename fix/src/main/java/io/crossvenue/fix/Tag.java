@@ -35,6 +35,8 @@ public final class Tag {
     public static final int TARGET_COMP_ID = 56;
     public static final int TARGET_SUB_ID = 57;
     public static final int TEXT = 58;
+    public static final int LINES_OF_TEXT = 33;
+    public static final int HEADLINE = 148;
     public static final int TIME_IN_FORCE = 59;
     public static final int TRANSACT_TIME = 60;
     public static final int VALID_UNTIL_TIME = 62;

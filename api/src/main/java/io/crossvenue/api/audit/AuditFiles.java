@@ -12,11 +12,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -46,21 +49,23 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private static final int WRITES_FOR_A_SYNC = 20;
     private static final String STOP_ENDING = "\"event\":\"stop\"}\n";
 
-    private final Path folder;
+    private final AuditFolder folder;
     private final LongSupplier clockMicros;
-    private final long freeBytesMin;
+    private final KeyScrubber keys = new KeyScrubber();
     private final Queue<AuditEntry> waiting = new ConcurrentLinkedQueue<>();
     private final AtomicLong waitingBytes = new AtomicLong();
     private final AtomicInteger keyless = new AtomicInteger();
     private final AtomicReference<Gap> gap = new AtomicReference<>(Gap.NONE);
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("audit-trail", true));
+    private final ExecutorService compressor =
+ Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit-compressor", true));
 
     private @Nullable FileChannel file;
     private LocalDate day = LocalDate.EPOCH;
     private boolean started;
     private boolean unsynced;
-    private boolean failing;
+    private volatile boolean failing;
     private long turns;
 
     private record Gap(long lines, long fromMicros, long toMicros) {
@@ -72,12 +77,14 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
-    /** It writes nothing while the folder's disk has less than {@code freeBytesMin} free. */
+    public AuditFiles(Path folder, LongSupplier clockMicros) {
+        this(folder, clockMicros, folder.toFile()::getUsableSpace);
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored")
-    public AuditFiles(Path folder, LongSupplier clockMicros, long freeBytesMin) {
-        this.folder = folder;
+    AuditFiles(Path folder, LongSupplier clockMicros, LongSupplier freeBytes) {
+        this.folder = new AuditFolder(folder, freeBytes, compressor);
         this.clockMicros = clockMicros;
-        this.freeBytesMin = freeBytesMin;
         thread.scheduleWithFixedDelay(() -> write(false), 0, WRITE_EVERY_MILLIS, TimeUnit.MILLISECONDS);
     }
 
@@ -92,9 +99,15 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         }
     }
 
+    /** Whether its last write failed, or found no room. */
+    public boolean failing() {
+        return failing;
+    }
+
     @Override
     public void close() {
         thread.execute(() -> write(true));
+        thread.execute(compressor::shutdown);
         thread.shutdown();
         try {
             thread.awaitTermination(2, TimeUnit.SECONDS);
@@ -128,7 +141,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             gap.accumulateAndGet(dropped, Gap::plus);
             entries.forEach(this::drop);
             if (!failing) {
-                LOG.error("The audit trail in {} has a gap from now on: {}", folder, e.toString());
+                LOG.error("The audit trail has a gap from now on: {}", e.toString());
             }
             failing = true;
         }
@@ -151,7 +164,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
             }
             note(lines, "start", out -> {});
         }
-        entries.forEach(entry -> lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out)))
+        entries.forEach(entry -> lines.appendBuffer(JsonOut.render(entry, (out, each) -> each.write(out, keys)))
                 .appendString("\n"));
         if (dropped.lines > 0) {
             note(
@@ -176,8 +189,8 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     }
 
     private void append(Buffer lines) throws IOException {
-        LocalDate today = LocalDate.ofEpochDay(TimeUnit.MICROSECONDS.toDays(clockMicros.getAsLong()));
-        FileChannel open = file != null && today.equals(day) ? file : open(today);
+        LocalDateTime now = LocalDate.EPOCH.atStartOfDay().plus(clockMicros.getAsLong(), ChronoUnit.MICROS);
+        FileChannel open = file != null && now.toLocalDate().equals(day) ? file : open(now);
         for (ByteBuffer rest = ByteBuffer.wrap(lines.getBytes()); rest.hasRemaining(); ) {
             open.write(rest);
         }
@@ -186,18 +199,12 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
         failing = false;
     }
 
-    private FileChannel open(LocalDate today) throws IOException {
+    private FileChannel open(LocalDateTime now) throws IOException {
         closeFile();
-        if (!Files.isDirectory(folder)) { // It may be a link to another disk.
-            Files.createDirectory(folder);
-        }
-        if (folder.toFile().getUsableSpace() < freeBytesMin) {
-            throw new IOException("its disk has under " + (freeBytesMin >> 20) + " MiB free");
-        }
-        Path path = folder.resolve(today + ".jsonl");
+        Path path = folder.fileAt(now);
         FileChannel opened = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.APPEND);
         file = opened;
-        day = today;
+        day = now.toLocalDate();
         if (opened.size() > 0 && !endsWith(path, "\n")) {
             opened.write(ByteBuffer.wrap(new byte[] {'\n'})); // A line that was cut short must not spoil the next.
         }
@@ -217,14 +224,9 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     }
 
     private boolean lastRunStopped() throws IOException {
-        if (!Files.isDirectory(folder)) {
-            return true;
-        }
-        try (Stream<Path> files = Files.list(folder)) {
-            Optional<Path> newest =
-                    files.filter(path -> path.toString().endsWith(".jsonl")).max(Comparator.naturalOrder());
-            return newest.isEmpty() || endsWith(newest.get(), STOP_ENDING);
-        }
+        Optional<Path> newest =
+                folder.files().stream().filter(path -> path.toString().endsWith(".jsonl")).max(Comparator.naturalOrder());
+        return newest.isEmpty() || endsWith(newest.get(), STOP_ENDING);
     }
 
     private static boolean endsWith(Path path, String ascii) throws IOException {

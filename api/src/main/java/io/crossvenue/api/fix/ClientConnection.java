@@ -97,7 +97,7 @@ final class ClientConnection implements SessionApplication {
         counts.addSession(known.name(), evict);
         trader = known.name();
         keyHash = hash;
-        audit = new SessionAudit(connections.apiThread, address, hash);
+        audit = new SessionAudit(connections.apiThread, address, logon.key(), hash);
         auditor = known.role() == Role.AUDITOR;
         Lease asked = logon.lease();
         lease = asked == null

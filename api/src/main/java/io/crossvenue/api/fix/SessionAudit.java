@@ -19,12 +19,14 @@ final class SessionAudit {
 
     private final ApiThread apiThread;
     private final String address;
+    private final String key;
     private final String keyHash;
     private boolean anyChange;
 
-    SessionAudit(ApiThread apiThread, String address, String keyHash) {
+    SessionAudit(ApiThread apiThread, String address, String key, String keyHash) {
         this.apiThread = apiThread;
         this.address = address;
+        this.key = key;
         this.keyHash = keyHash;
     }
 
@@ -52,7 +54,7 @@ final class SessionAudit {
         Front front = apiThread.front();
         apiThread
                 .audit()
-                .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, address, bytes, details));
+                .add(new AuditEntry(front.clockMicros(), event, front.desk(), keyHash, key, address, bytes, details));
     }
 
     private static String text(FixFields message) {

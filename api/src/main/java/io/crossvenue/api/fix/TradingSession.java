@@ -130,6 +130,13 @@ final class TradingSession implements Front.StreamListener {
     }
 
     @Override
+    public void gap(int shard) {
+        if (dropCopy) {
+            turns.take(() -> sessionContext.reporter().gap(shard));
+        }
+    }
+
+    @Override
     public void whenReady(Runnable nextPage) {
         if (turns.full()) {
             tasks.later(WAIT_NS, () -> whenReady(nextPage));

@@ -49,6 +49,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     private long deadlineNs;
     private int requests;
     private @Nullable String authorization;
+    private String lastKey = "";
     private String keyHash = "";
 
     /**
@@ -101,9 +102,15 @@ final class ConnectionWatch implements RequestFeed.Listener {
         return header == null ? Keys.hash(BearerKey.of(request)) : keyHash(header);
     }
 
+    /** The key in the last Authorization header, valid or not. */
+    String lastKey() {
+        return lastKey;
+    }
+
     private String keyHash(String header) {
         if (authorization == null || !BearerKey.same(header, authorization)) {
-            keyHash = Keys.hash(BearerKey.in(header));
+            lastKey = BearerKey.in(header);
+            keyHash = Keys.hash(lastKey);
             authorization = header;
         }
         return keyHash;

@@ -16,6 +16,7 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
     private static final int WAITING_MAX = 20_000;
     private static final long PAGE_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
+    private final boolean dropCopy;
     private final boolean wantsLive;
     private final boolean wantsHeartbeat;
     private final StreamOutbox outbox;
@@ -31,6 +32,7 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
 
     private OrderWebSocket(ApiThread apiThread, HttpCall call, String owner, Query query) {
         super(apiThread, call, new Pings(query.flag("heartbeat")), KERNEL_BYTES);
+        this.dropCopy = owner.isEmpty();
         this.wantsLive = query.flag("live");
         this.wantsHeartbeat = query.flag("heartbeat");
         this.hasCursor = !query.cursor().positions().isEmpty();
@@ -73,6 +75,16 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
         outbox.add(order, after);
         if (outbox.size() > WAITING_MAX) {
             close(TOO_SLOW, "more than " + WAITING_MAX + " orders are waiting; resume from your last cursor");
+        }
+    }
+
+    /** A trader's program may take every message for an order, so only the drop copy is told. */
+    @Override
+    public void gap(int shard) {
+        if (dropCopy) {
+            Cursor at = reached;
+            outbox.addAfterAll(() -> JsonOut.render(
+                    at, (out, cursor) -> out.flag("gap", true).number("shard", shard).text("cursor", cursor.text())));
         }
     }
 

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(60)
 class AuditFilesTest {
     private static final String KEY = "a/chosen=key-of-anns";
+    private static final long ROOMY = Long.MAX_VALUE;
     private static final long DAY = TimeUnit.DAYS.toMicros(1);
     private static final Desk DESK = Desk.EMPTY.after(new Revision(
             1,
@@ -39,7 +40,7 @@ class AuditFilesTest {
 
     @Test
     void eachDayHasAFileAndNoKeyIsInIt() throws Exception {
-        try (AuditFiles trail = open(0)) {
+        try (AuditFiles trail = open(ROOMY)) {
             trail.add(entry(KEY, 0, "{\"account\":\"" + KEY + "\",\"id\":\"x" + Keys.newKey() + "\"}"));
             await("1970-01-02", "account");
             clock.set(2 * DAY);
@@ -54,13 +55,32 @@ class AuditFilesTest {
     }
 
     @Test
+    void aChosenKeyIsHiddenInsideALongerWordAndAWrongKeyHidesNothing() {
+        try (AuditFiles trail = open(ROOMY)) {
+            trail.add(entry(KEY, 0, "order-" + KEY + "7"));
+            trail.add(entry("an-ordinary-long-word", 0, KEY + KEY + " an-ordinary-long-word"));
+        }
+
+        assertThat(file("1970-01-02")).content().contains("order-[a key]7", "[a key][a key] an-ordinary-long-word");
+    }
+
+    @Test
+    void aChosenKeyThatNobodyHasUsedIsHiddenAsAValue() {
+        try (AuditFiles trail = open(ROOMY)) {
+            trail.add(entry("wrong", 0, "{\"account\":\"" + KEY + "\"}"));
+        }
+
+        assertThat(file("1970-01-02")).content().contains("[a key]").doesNotContain(KEY);
+    }
+
+    @Test
     void aCrashIsAGapAndACleanStopIsNot() throws Exception {
-        open(0).close();
-        open(0).close();
+        open(ROOMY).close();
+        open(ROOMY).close();
         assertThat(file("1970-01-02")).content().doesNotContain("gap");
 
         Files.writeString(file("1970-01-02"), "{\"cut sho", StandardOpenOption.APPEND);
-        open(0).close();
+        open(ROOMY).close();
 
         assertThat(Files.readAllLines(file("1970-01-02")).get(5))
                 .startsWith("{\"time\"")
@@ -71,8 +91,8 @@ class AuditFilesTest {
     void whatAStalledWriterHasNoRoomForIsCounted() throws Exception {
         CompletableFuture<Boolean> stalled = new CompletableFuture<>();
         CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-        try (AuditFiles trail = open(0)) {
-            trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), "", 0, (out, scrub) -> {
+        try (AuditFiles trail = open(ROOMY)) {
+            trail.add(new AuditEntry(DAY, "http", DESK, Keys.hash(KEY), KEY, "", 0, (out, scrub) -> {
                 stalled.complete(true);
                 resumed.join();
             }));
@@ -93,10 +113,10 @@ class AuditFilesTest {
     @Test
     void whatCannotBeWrittenIsCountedOnceTheDiskWorks() throws Exception {
         Files.createFile(home.resolve("audit"));
-        try (AuditFiles trail = open(0)) {
+        try (AuditFiles trail = open(ROOMY)) {
             for (int n = 0; n < 2; n++) {
                 CompletableFuture<Boolean> tried = new CompletableFuture<>();
-                trail.add(new AuditEntry(DAY, "try" + n, DESK, "", "", 0, (out, scrub) -> tried.complete(true)));
+                trail.add(new AuditEntry(DAY, "try" + n, DESK, "", "", "", 0, (out, scrub) -> tried.complete(true)));
                 tried.join();
             }
             Files.delete(home.resolve("audit"));
@@ -108,13 +128,13 @@ class AuditFilesTest {
 
     @Test
     void itLeavesTheLastOfTheDiskToTheLog() {
-        open(Long.MAX_VALUE).close();
+        open(AuditFolder.FREE_BYTES_MIN - 1).close();
 
         assertThat(home.resolve("audit")).isEmptyDirectory();
     }
 
-    private AuditFiles open(long freeBytesMin) {
-        return new AuditFiles(home.resolve("audit"), clock::get, freeBytesMin);
+    private AuditFiles open(long freeBytes) {
+        return new AuditFiles(home.resolve("audit"), clock::get, () -> freeBytes);
     }
 
     private AuditEntry entry(String key, int bytes, String terms) {
@@ -123,6 +143,7 @@ class AuditFilesTest {
                 "http",
                 DESK,
                 Keys.hash(key),
+                key,
                 "here",
                 bytes,
                 (out, scrub) -> out.text("terms", scrub.apply(terms)));

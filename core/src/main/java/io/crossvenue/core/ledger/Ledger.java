@@ -409,6 +409,11 @@ public final class Ledger {
         return VersionGap.mayHold(versionGaps, other);
     }
 
+    /** The same without the doubt, so it is false for the versions of an earlier release's orders. */
+    public boolean surelySkipped(long other) {
+        return VersionGap.holds(versionGaps, other);
+    }
+
     boolean skipTo(long count) {
         boolean moves = count > lastNumber;
         if (count > version && rules.atLeast(LedgerRules.FROM_0_5)) {

@@ -17,7 +17,11 @@ public record VersionGap(long after, long before) {
      */
     static boolean mayHold(List<VersionGap> gaps, long version) {
         return (version > 0 && !gaps.isEmpty() && version < gaps.get(0).before)
-                || gaps.stream().anyMatch(gap -> gap.after < version && version < gap.before);
+                || holds(gaps, version);
+    }
+
+    static boolean holds(List<VersionGap> gaps, long version) {
+        return gaps.stream().anyMatch(gap -> gap.after < version && version < gap.before);
     }
 
     /** The newest of the earlier gaps, and then this one. */

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class VersionGapTest {
@@ -18,5 +19,14 @@ class VersionGapTest {
         assertThat(ledger.skipped(250)).isTrue();
         assertThat(ledger.skipped(400)).isFalse();
         assertThat(ledger.skipped(0)).isFalse();
+    }
+
+    @Test
+    void aVersionFromBeforeTheOldestGapIsOnlyInDoubt() {
+        List<VersionGap> gaps = List.of(new VersionGap(50, 100));
+
+        assertThat(VersionGap.mayHold(gaps, 50)).isTrue();
+        assertThat(VersionGap.holds(gaps, 50)).isFalse();
+        assertThat(VersionGap.holds(gaps, 51)).isTrue();
     }
 }

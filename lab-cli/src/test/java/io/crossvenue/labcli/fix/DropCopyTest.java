@@ -85,6 +85,16 @@ class DropCopyTest {
                 .isEmpty();
     }
 
+    @Test
+    void aCursorThatCannotBeResumedWholeIsToldOfItsGap() throws Exception {
+        String key = auditorsKey("late");
+        terminal.ok("buy C7 5 0.20 --tif gtc --as T6");
+
+        assertThat(terminal.ok("watch --desk --count 1 --cursor=zzzzzzzzzzzz.zzzzzzzzzzzz --key " + key))
+                .startsWith("Gap: orders of shard");
+        terminal.ok("cancel --all --as T6");
+    }
+
     private String auditorsKey(String name) throws Exception {
         terminal.ok("admin trader " + name + " --role auditor");
         return CLUSTER.call(

@@ -79,8 +79,13 @@ public sealed interface Notice {
      * A trader's changed orders, in version order.
      *
      * @param more the front must follow again from {@code through}, and hears nothing until it does
+     * @param afterGap orders that ended since the version asked for may be missing
      */
-    record Changes(long id, List<Order> orders, long through, boolean more) implements Notice {}
+    record Changes(long id, List<Order> orders, long through, boolean more, boolean afterGap) implements Notice {
+        public Changes(long id, List<Order> orders, long through, boolean more) {
+            this(id, orders, through, more, false);
+        }
+    }
 
     /** A FIX session as its last connection left it, and the new connection's epoch. */
     record SessionWas(long id, FixSession session, SessionEpoch epoch) implements Notice {}

@@ -34,7 +34,7 @@ final class NoticeFormat {
             out.code(CHANGES)
                     .list(changes.orders(), OrderFormat::write)
                     .number(changes.through())
-                    .flag(changes.more());
+                    .flag(changes.more()).flag(changes.afterGap());
         } else if (notice instanceof Notice.Confirmed confirmed) {
             CallFormat.desk(out.code(CONFIRMED).number(confirmed.version()), confirmed.desk());
         } else if (notice instanceof Notice.DeskAt at) {
@@ -59,7 +59,7 @@ final class NoticeFormat {
             case ONE -> new Notice.One(id, OrderFormat.read(in), in.flag());
             case ONE_AT -> new Notice.OneAt(id, in.text(), in.number(), in.flag());
             case MANY -> new Notice.Many(id, in.list(OrderFormat::read));
-            case CHANGES -> new Notice.Changes(id, in.list(OrderFormat::read), in.number(), in.flag());
+            case CHANGES -> new Notice.Changes(id, in.list(OrderFormat::read), in.number(), in.flag(), in.flag());
             case CONFIRMED -> new Notice.Confirmed(id, in.number(), CallFormat.desk(in));
             case DESK_AT -> new Notice.DeskAt(id, CallFormat.desk(in));
             case DISMISSED -> new Notice.Dismissed(id, in.list(ByteReader::intNumber), in.flag());

@@ -310,6 +310,9 @@ public interface Front {
         /** An order's new state, and the cursor from which to resume after it. */
         void changed(Order order, Cursor after);
 
+        /** The stream goes on, but lacks orders of this shard that were removed for their age, or lost, since its cursor. */
+        default void gap(int shard) {}
+
         /** Called once, when the opening orders of every shard have been delivered. */
         void live(Cursor at);
 

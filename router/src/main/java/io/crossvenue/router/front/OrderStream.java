@@ -37,7 +37,7 @@ final class OrderStream implements Front.Subscription {
             Source source = sources.get(shard);
             // "Now" would mean a later time to whoever resumed from it, and orders that ended between would be missed.
             long position = from.isEmpty() ? StreamPosition.openingSince(source.seenVersion()) : from.get(shard);
-            shards.add(new OnShard(source, position));
+            shards.add(new OnShard(source, position, !from.isEmpty()));
         }
         listener.opened(cursor());
         shards.forEach(OnShard::lost);
@@ -80,7 +80,11 @@ final class OrderStream implements Front.Subscription {
         boolean caughtUp;
         boolean everCaughtUp;
 
-        OnShard(Source source, long from) {
+        /** A stream that begins now is owed nothing older, and one catch-up tells of one gap, however many pages it has. */
+        boolean tellsOfGap;
+
+        OnShard(Source source, long from, boolean resumed) {
+            tellsOfGap = resumed;
             this.source = source;
             // Cursors of 0.3.0 can say "now", and nothing tells when that was.
             heard = from == StreamPosition.FROM_NOW ? StreamPosition.openingSince(0) : from;
@@ -103,6 +107,11 @@ final class OrderStream implements Front.Subscription {
         @Override
         public void changes(Notice.Changes changes) {
             long heardBefore = heard;
+            if (changes.afterGap() && tellsOfGap && !closed) {
+                tellsOfGap = false;
+                listener.gap(shards.indexOf(this));
+            }
+            tellsOfGap |= !changes.more();
             heard = changes.through();
             List<Order> orders = changes.orders();
             boolean holding = !untold.isEmpty();

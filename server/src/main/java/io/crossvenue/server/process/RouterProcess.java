@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
 /** A whole router on this machine: its shards, and the HTTP and FIX ports in front of them. */
 public final class RouterProcess implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(RouterProcess.class);
-    private static final long AUDIT_LEAVES_BYTES = 2L << 30;
     private static final int API_THREADS_MAX = 4;
     private static final int CORES_FOR_AN_API_THREAD = 2;
     private static final long SECOND_NS = TimeUnit.SECONDS.toNanos(1);
@@ -100,8 +99,9 @@ public final class RouterProcess implements AutoCloseable {
 
         Connections connections =
                 Connections.ofThisProcess(config.membership(id).shards());
-        AuditFiles audit = new AuditFiles(settings.dataDir().resolve("audit"), router::clockMicros, AUDIT_LEAVES_BYTES);
+        AuditFiles audit = new AuditFiles(settings.dataDir().resolve("audit"), router::clockMicros);
         stops.push(audit::close);
+        metrics.gauge("audit.failing", "1 while the audit trail cannot be written", () -> audit.failing() ? 1 : 0);
         HttpApi http = new HttpApi(
                 entry.http(),
                 httpTls == null ? null : host.newTlsPort(httpTls),

@@ -108,6 +108,13 @@ public final class Reporter {
         forget();
     }
 
+    /** Says in a News message that reports are missing. */
+    public void gap(int shard) {
+        sink.send("B", out -> out.text(Tag.HEADLINE, "gap")
+                .number(Tag.LINES_OF_TEXT, 1)
+                .text(Tag.TEXT, "orders of shard " + shard + " that ended since this session's last report are no longer kept"));
+    }
+
     /** Says that a submit, not marked as resent, is on its way or is no longer. */
     public void entering(OrderKey key, boolean now) {
         if (now) {

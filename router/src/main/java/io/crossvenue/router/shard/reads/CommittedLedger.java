@@ -61,6 +61,10 @@ public final class CommittedLedger {
         return ledger.get().skipped(version);
     }
 
+    boolean surelySkipped(long version) {
+        return ledger.get().surelySkipped(version);
+    }
+
     long evictedThrough() {
         return ledger.get().evictedThrough();
     }

@@ -119,20 +119,18 @@ final class OrderLists {
         // A version from the future is not this cluster's.
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
         long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
-        Consumer<List<Order>> catchUp = stored -> followers.caughtUp(
+         boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
+ Consumer<Kept> catchUp = kept -> followers.caughtUp(
                 caller,
                 call.trader(),
                 merge(
                         committed.changedAfter(call.trader(), after, CATCH_UP_PAGE),
-                        applied(stored),
-                        BY_VERSION,
-                        CATCH_UP_PAGE),
-                committed.version());
+                        applied(kept.orders), BY_VERSION, CATCH_UP_PAGE), committed.version(), foreign || storedAfter < kept.wholeAfter);
         if (storedAfter >= committed.evictedThrough()) {
-            catchUp.accept(List.of());
+            catchUp.accept(new Kept(List.of(), 0));
         } else {
             host.count(RouterEvent.STREAM_RESUMED_FROM_ARCHIVE);
-            archive.read(caller, orders -> orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), catchUp);
+            archive.read(caller, orders -> new Kept(orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), orders.wholeAfter()), catchUp);
         }
     }
 

@@ -22,8 +22,8 @@ final class StreamFollowers {
     }
 
     /** Tells a page of a catch-up. If it was the last, the caller goes on to hear every change. */
-    void caughtUp(Caller caller, String trader, OrderPage page, long version) {
-        if (tell(caller, page, version)) {
+    void caughtUp(Caller caller, String trader, OrderPage page, long version, boolean afterGap) {
+        if (tell(caller, page, version, afterGap)) {
             List<Caller> callers = byTrader.computeIfAbsent(trader, name -> new Followed()).callers;
             callers.add(caller);
             caller.whenGone(() -> callers.remove(caller));
@@ -48,7 +48,7 @@ final class StreamFollowers {
         for (Followed followed : touched) {
             OrderPage page = OrderPage.of(followed.changed, Integer.MAX_VALUE);
             followed.changed.clear();
-            followed.callers.removeIf(caller -> !tell(caller, page, version));
+            followed.callers.removeIf(caller -> !tell(caller, page, version, false));
         }
         touched.clear();
     }
@@ -61,14 +61,14 @@ final class StreamFollowers {
     }
 
     /** Returns whether the caller has now heard everything. If not, it follows again from the end of the page. */
-    private static boolean tell(Caller caller, OrderPage page, long version) {
+    private static boolean tell(Caller caller, OrderPage page, long version, boolean afterGap) {
         List<Order> orders = page.orders();
         if (page.full()) {
             caller.tell(new Notice.Changes(
-                    caller.id(), orders, orders.get(orders.size() - 1).version(), true));
+                    caller.id(), orders, orders.get(orders.size() - 1).version(), true, afterGap));
             return false;
         }
-        caller.tellAndGoOn(new Notice.Changes(caller.id(), orders, version, false));
+        caller.tellAndGoOn(new Notice.Changes(caller.id(), orders, version, false, afterGap));
         return true;
     }
 }

@@ -1,0 +1,68 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class StreamGapTest {
+    private static final long RETENTION_MILLIS = 20_000;
+
+    private final Routers routers = Routers.keepingOrdersFor(1, RETENTION_MILLIS);
+
+    @Test
+    void onlyACursorThatIsOwedARemovedOrderHearsOfAGap() {
+        routers.trade("seen", 1_00);
+        Cursor before = catchUp(Cursor.START).live.join();
+        routers.trade("removed", 1_00);
+        routers.runFor(RETENTION_MILLIS / 2);
+        Heard inTime = catchUp(before);
+        assertThat(inTime.messages).containsExactly("removed");
+
+        routers.runFor(2 * RETENTION_MILLIS);
+        routers.trade("kept", 1_00);
+
+        assertThat(catchUp(before).messages).containsExactly("gap on 0", "kept");
+        assertThat(catchUp(inTime.live.join()).messages).containsExactly("kept");
+        assertThat(catchUp(Cursor.START).messages).doesNotContain("gap on 0");
+    }
+
+    @Test
+    void soDoesACursorThatThisClusterNeverReached() {
+        assertThat(catchUp(new Cursor(List.of(1L << 60))).messages).containsExactly("gap on 0");
+    }
+
+    private Heard catchUp(Cursor from) {
+        Heard heard = new Heard();
+        routers.ask(front -> {
+            Front.Subscription stream = front.stream("", from, heard);
+            return heard.live.whenComplete((at, failure) -> stream.close());
+        });
+        return heard;
+    }
+
+    private static final class Heard implements Front.StreamListener {
+        final List<String> messages = new ArrayList<>();
+        final CompletableFuture<Cursor> live = new CompletableFuture<>();
+
+        @Override
+        public void changed(Order order, Cursor after) {
+            messages.add(order.key().clientOrderId());
+        }
+
+        @Override
+        public void gap(int shard) {
+            messages.add("gap on " + shard);
+        }
+
+        @Override
+        public void live(Cursor at) {
+            live.complete(at);
+        }
+    }
+}
