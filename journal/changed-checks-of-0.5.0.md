@@ -66,6 +66,17 @@ Birch offered 105 or more within its limit throughout. After 77 ms a later order
 | `PriceFirstTest`, `OwnOrdersTest`, `SpentIdsTest` | A remainder waits for refills, size ahead of a colleague is taken, and ranges are kept by length. | Different by design, and as exact. |
 | `TombstoneTest`, now `SessionEpochTest`, and the tests of refused names | Epochs replace tombstones. | Each case has a twin, but for the stored names and the quota. **The promise is weaker:** a refusal binds only its own SenderCompID, so two cases no longer require that another engine's held order stays out. The changelog says so. |
 
+### Changes after 761e8908
+A second model-run reviewer, who wrote none of these, read each change beside the code that it tests.
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `MovedTargetTest` | It waits for four streamed books in place of four polls. | Stricter, since each book must now have the new price. The click and what it must get are the same. |
+| `HttpApiTest` | Two WebSocket routes join the calls that never succeed there, and new calls are added. | As strict. The list is still exact, and `BookWebSocketTest` and `DropCopyTest` open those routes. |
+| `HttpApiTest` | The handover sends `{}` in place of no body. | **Looser:** it no longer made the call as 0.4.0 describes it. That call still works, and the test now makes both. |
+| `UnknownNameTest`, `LostKeyTest` | Each gained two tests. | Stricter. No earlier line changed. |
+| `WhatIsSeenIsSentTest` | An amendment to any price gets two Enters, and then the button. One test is new. | Stricter. Nothing may be saved after two Enters, where it was after one, and the amendment must still go through. |
+
 ### Expected failures that went without a fix
 Commit 932c57fc unmarked four tests and fixed nothing. Three now assert the unwanted behaviour, and `ManyFillsTest`'s was deleted. The README moved all four from its known issues to its limits.
 Two are wrong answers to a user: the repeat of a forgotten order trades again after a waiver, and an order that needs over 32 small bites passes a price over.

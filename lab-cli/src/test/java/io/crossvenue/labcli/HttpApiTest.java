@@ -66,6 +66,7 @@ class HttpApiTest {
         api.call(204, operator, "waiveVenue", "", "alder");
         api.call(404, operator, "waiveVenue", "", "nowhere");
         api.call(202, operator, "handOver", "{}");
+        CLUSTER.call(0, "POST", "/v1/admin/handover", operator, null); // Its body is optional.
         api.call(200, operator, "getPlacement", "");
         api.call(409, operator, "changePlacement", "{'retire':9}");
         api.call(202, operator, "changePlacement", "{'replicas':3}");

@@ -3,7 +3,10 @@ package io.crossvenue.api.audit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
 import java.util.BitSet;
-import java.util.Comparator;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.NavigableSet;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -16,6 +19,9 @@ import java.util.regex.Pattern;
 final class KeyScrubber {
     private static final String HIDDEN = "[a key]";
     private static final Pattern ISSUED_KEY = Pattern.compile("cv_[0-9a-f]{16,}");
+    /** No call has this field, but an operator may try to set a key with it. */
+    private static final Pattern KEY_FIELD = Pattern.compile("(\"key\"\\s*:\\s*\")(?:\\\\.|[^\"\\\\])++");
+
     private static final int USED_MAX = 100_000;
     private static final int START_MASK = (1 << 20) - 1;
 
@@ -27,7 +33,8 @@ final class KeyScrubber {
     /** The hash codes of how the chosen keys begin, which rule out nearly every place in a text. */
     private final BitSet starts = new BitSet();
 
-    private final Set<Integer> lengths = new TreeSet<>(Comparator.reverseOrder());
+    /** The chosen keys that were used, as they are and as JSON or a URL would have them. */
+    private final NavigableSet<String> spellings = new TreeSet<>();
 
     /** Only a valid key is remembered, or anyone could have ordinary words hidden. */
     void noteUse(String key, Desk desk) {
@@ -39,33 +46,49 @@ final class KeyScrubber {
         }
         used.add(key);
         if (!ISSUED_KEY.matcher(key).matches()) {
-            starts.set(key.substring(0, Keys.LENGTH_MIN).hashCode() & START_MASK);
-            lengths.add(key.length());
+            String inJson = key.replace("\\", "\\\\").replace("\"", "\\\"");
+            String inUrl = URLEncoder.encode(key, StandardCharsets.UTF_8);
+            for (String spelling : List.of(key, inJson, inJson.replace("/", "\\/"), inUrl, inUrl.replace("%2F", "/"))) {
+                starts.set(spelling.substring(0, Keys.LENGTH_MIN).hashCode() & START_MASK);
+                spellings.add(spelling);
+            }
         }
     }
 
     String scrub(String text, Desk desk) {
-        String scrubbed = hideWords(lengths.isEmpty() ? text : hideUsed(text), desk);
+        // Whole words go first, since a key that nobody has used may begin like one that somebody has.
+        String scrubbed = hideWords(text, desk);
+        scrubbed = spellings.isEmpty() ? scrubbed : hideUsed(scrubbed);
+        scrubbed = scrubbed.contains("\"key\"") ? KEY_FIELD.matcher(scrubbed).replaceAll("$1" + HIDDEN) : scrubbed;
         return scrubbed.contains("cv_") ? ISSUED_KEY.matcher(scrubbed).replaceAll(HIDDEN) : scrubbed;
     }
 
     private String hideUsed(String text) {
-        String scrubbed = text;
-        Set<String> hidden = new HashSet<>();
+        StringBuilder scrubbed = new StringBuilder();
+        int copied = 0;
         int start = 0;
         for (int at = 0; at < text.length(); at++) {
             int from = at + 1 - Keys.LENGTH_MIN;
             start = 31 * start + text.charAt(at) - (from > 0 ? LEAVING_WEIGHT * text.charAt(from - 1) : 0);
-            if (from >= 0 && starts.get(start & START_MASK)) {
-                for (int length : lengths) {
-                    String candidate = text.substring(from, Math.min(from + length, text.length()));
-                    if (used.contains(candidate) && hidden.add(candidate)) {
-                        scrubbed = scrubbed.replace(candidate, HIDDEN);
-                    }
-                }
+            int length = from >= copied && starts.get(start & START_MASK) ? lengthOfKeyAt(text, from) : 0;
+            if (length > 0) {
+                scrubbed.append(text, copied, from).append(HIDDEN);
+                copied = from + length;
             }
         }
-        return scrubbed;
+        return copied == 0 ? text : scrubbed.append(text, copied, text.length()).toString();
+    }
+
+    /** A key that is cut short counts too, since an error quotes only the start of a long value. */
+    private int lengthOfKeyAt(String text, int from) {
+        String start = text.substring(from, from + Keys.LENGTH_MIN);
+        int length = 0;
+        for (String spelling : spellings.subSet(start, start + Character.MAX_VALUE)) {
+            while (text.regionMatches(from, spelling, 0, length + 1)) {
+                length++;
+            }
+        }
+        return length;
     }
 
     /** A chosen key may hold separators, so each quoted text is tried whole as well as by its words. */

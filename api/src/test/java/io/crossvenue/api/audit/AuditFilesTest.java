@@ -65,6 +65,18 @@ class AuditFilesTest {
     }
 
     @Test
+    void soIsOneThatIsEscapedOrCutShortOrAboutToBeSet() {
+        try (AuditFiles trail = open(ROOMY)) {
+            trail.add(entry(KEY, 0, "?contract=a%2Fchosen%3Dkey-of-anns&side=buy"));
+            trail.add(entry(KEY, 0, "<a\\/chosen=key-of-anns>"));
+            trail.add(entry(KEY, 0, "not 'a/chosen=key-of-an...'"));
+            trail.add(entry(KEY, 0, "{\"key\": \"the-\\\"next-chosen-one\", \"role\": \"trader\"}"));
+        }
+
+        assertThat(file("1970-01-02")).content().contains("=[a key]&side", "<[a key]>", "'[a key]...'", "role").doesNotContain("chosen");
+    }
+
+    @Test
     void aChosenKeyThatNobodyHasUsedIsHiddenAsAValue() {
         try (AuditFiles trail = open(ROOMY)) {
             trail.add(entry("wrong", 0, "{\"account\":\"" + KEY + "\"}"));

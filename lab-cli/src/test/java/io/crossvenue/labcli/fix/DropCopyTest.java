@@ -52,6 +52,9 @@ class DropCopyTest {
             assertThat(CLUSTER.record("alder").stream().filter(line -> line.contains("\"event\":\"fill\"")))
                     .hasSize(18);
             assertThat(engine.complaints).noneMatch(complaint -> complaint.contains("\u000135=3\u0001"));
+            assertThat(terminal.ok("watch --desk --count 1 --cursor=zzzzzzzzzzzz.zzzzzzzzzzzz --key " + key))
+                    .as("from a cursor that this cluster never reached")
+                    .startsWith("Gap: orders of shard");
             // The open order comes again or not, by where in the opening the cursor was taken.
             terminal.ok("cancel --all --as T5");
             assertThat(terminal.ok("watch --desk --count 19 --cursor=" + cursor + " --key " + key))
@@ -83,16 +86,6 @@ class DropCopyTest {
         }
         assertThat(CLUSTER.call(0, "GET", "/v1/orders", key, null).path("orders"))
                 .isEmpty();
-    }
-
-    @Test
-    void aCursorThatCannotBeResumedWholeIsToldOfItsGap() throws Exception {
-        String key = auditorsKey("late");
-        terminal.ok("buy C7 5 0.20 --tif gtc --as T6");
-
-        assertThat(terminal.ok("watch --desk --count 1 --cursor=zzzzzzzzzzzz.zzzzzzzzzzzz --key " + key))
-                .startsWith("Gap: orders of shard");
-        terminal.ok("cancel --all --as T6");
     }
 
     private String auditorsKey(String name) throws Exception {
