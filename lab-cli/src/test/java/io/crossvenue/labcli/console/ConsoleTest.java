@@ -252,7 +252,7 @@ class ConsoleTest extends ConsoleFixture {
     @Test
     void aRevokedKeyIsSignedOut() {
         openContract(0, CLUSTER.key(4), "C17");
-        assertThat(browser.texts("#top a")).containsExactly("Trade");
+        assertThat(browser.texts("#top a")).containsExactly("Trade", "Positions");
         CLUSTER.call(0, "DELETE", "/v1/admin/traders/T4/keys", CLUSTER.info().operatorKey(), null);
         browser.sees("#sign-in", "Your key was revoked");
     }
