@@ -14,7 +14,14 @@ import java.util.function.UnaryOperator;
  * @param bytes about how much memory the details hold
  */
 public record AuditEntry(
-        long atMicros, String event, Desk desk, String keyHash, String usedKey, String address, int bytes, Details details) {
+        long atMicros,
+        String event,
+        Desk desk,
+        String keyHash,
+        String usedKey,
+        String address,
+        int bytes,
+        Details details) {
     /** Writes the rest of the line, on the trail's thread. All text from a client must pass through {@code scrub}. */
     public interface Details {
         void write(JsonOut out, UnaryOperator<String> scrub);

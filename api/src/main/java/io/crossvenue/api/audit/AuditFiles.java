@@ -59,7 +59,7 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("audit-trail", true));
     private final ExecutorService compressor =
- Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit-compressor", true));
+            Executors.newSingleThreadExecutor(new DefaultThreadFactory("audit-compressor", true));
 
     private @Nullable FileChannel file;
     private LocalDate day = LocalDate.EPOCH;
@@ -224,8 +224,9 @@ public final class AuditFiles implements AuditTrail, AutoCloseable {
     }
 
     private boolean lastRunStopped() throws IOException {
-        Optional<Path> newest =
-                folder.files().stream().filter(path -> path.toString().endsWith(".jsonl")).max(Comparator.naturalOrder());
+        Optional<Path> newest = folder.files().stream()
+                .filter(path -> path.toString().endsWith(".jsonl"))
+                .max(Comparator.naturalOrder());
         return newest.isEmpty() || endsWith(newest.get(), STOP_ENDING);
     }
 

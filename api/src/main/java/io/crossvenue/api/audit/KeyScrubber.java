@@ -2,12 +2,12 @@ package io.crossvenue.api.audit;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.Desk;
-import java.util.BitSet;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.HashSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;

@@ -43,7 +43,10 @@ record AuditedRequest(String method, String uri, byte[] terms, HttpAnswer answer
     void record(ApiThread apiThread, long arrivedNs, Desk desk, String keyHash, ConnectionWatch connection) {
         long arrivedMicros = apiThread.front().clockMicros() - (apiThread.loop().nowNs() - arrivedNs) / 1_000;
         int bytes = uri.length() + terms.length + answer.body().length();
-        apiThread.audit().add(new AuditEntry(arrivedMicros, "http", desk, keyHash, connection.lastKey(), connection.address(), bytes, this));
+        apiThread
+                .audit()
+                .add(new AuditEntry(
+                        arrivedMicros, "http", desk, keyHash, connection.lastKey(), connection.address(), bytes, this));
     }
 
     @Override

@@ -84,7 +84,9 @@ final class OrderWebSocket extends StreamSocket implements Front.StreamListener 
         if (dropCopy) {
             Cursor at = reached;
             outbox.addAfterAll(() -> JsonOut.render(
-                    at, (out, cursor) -> out.flag("gap", true).number("shard", shard).text("cursor", cursor.text())));
+                    at,
+                    (out, cursor) ->
+                            out.flag("gap", true).number("shard", shard).text("cursor", cursor.text())));
         }
     }
 

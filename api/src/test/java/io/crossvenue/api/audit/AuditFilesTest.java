@@ -73,7 +73,10 @@ class AuditFilesTest {
             trail.add(entry(KEY, 0, "{\"key\": \"the-\\\"next-chosen-one\", \"role\": \"trader\"}"));
         }
 
-        assertThat(file("1970-01-02")).content().contains("=[a key]&side", "<[a key]>", "'[a key]...'", "role").doesNotContain("chosen");
+        assertThat(file("1970-01-02"))
+                .content()
+                .contains("=[a key]&side", "<[a key]>", "'[a key]...'", "role")
+                .doesNotContain("chosen");
     }
 
     @Test

@@ -40,7 +40,10 @@ public final class WatchCommand extends ApiCommand {
     private boolean print(JsonNode message) throws IOException {
         cursor = message.path("cursor").asText(cursor);
         if (message.has("gap")) {
-            show(message, (out, gap) -> out.line(gap, "Gap: orders of shard {shard} that ended after the cursor are no longer kept."));
+            show(
+                    message,
+                    (out, gap) -> out.line(
+                            gap, "Gap: orders of shard {shard} that ended after the cursor are no longer kept."));
         } else if (message.has("orderId") && count-- > 0) {
             show(
                     message,

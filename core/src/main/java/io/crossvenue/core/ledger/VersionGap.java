@@ -16,8 +16,7 @@ public record VersionGap(long after, long before) {
      * which were dropped, or which a release up to 0.4.0 did not record.
      */
     static boolean mayHold(List<VersionGap> gaps, long version) {
-        return (version > 0 && !gaps.isEmpty() && version < gaps.get(0).before)
-                || holds(gaps, version);
+        return (version > 0 && !gaps.isEmpty() && version < gaps.get(0).before) || holds(gaps, version);
     }
 
     static boolean holds(List<VersionGap> gaps, long version) {

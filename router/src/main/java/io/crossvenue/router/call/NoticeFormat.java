@@ -34,7 +34,8 @@ final class NoticeFormat {
             out.code(CHANGES)
                     .list(changes.orders(), OrderFormat::write)
                     .number(changes.through())
-                    .flag(changes.more()).flag(changes.afterGap());
+                    .flag(changes.more())
+                    .flag(changes.afterGap());
         } else if (notice instanceof Notice.Confirmed confirmed) {
             CallFormat.desk(out.code(CONFIRMED).number(confirmed.version()), confirmed.desk());
         } else if (notice instanceof Notice.DeskAt at) {

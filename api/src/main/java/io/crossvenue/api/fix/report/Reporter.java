@@ -110,9 +110,14 @@ public final class Reporter {
 
     /** Says in a News message that reports are missing. */
     public void gap(int shard) {
-        sink.send("B", out -> out.text(Tag.HEADLINE, "gap")
-                .number(Tag.LINES_OF_TEXT, 1)
-                .text(Tag.TEXT, "orders of shard " + shard + " that ended since this session's last report are no longer kept"));
+        sink.send(
+                "B",
+                out -> out.text(Tag.HEADLINE, "gap")
+                        .number(Tag.LINES_OF_TEXT, 1)
+                        .text(
+                                Tag.TEXT,
+                                "orders of shard " + shard
+                                        + " that ended since this session's last report are no longer kept"));
     }
 
     /** Says that a submit, not marked as resent, is on its way or is no longer. */

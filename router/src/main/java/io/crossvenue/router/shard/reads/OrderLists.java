@@ -119,18 +119,26 @@ final class OrderLists {
         // A version from the future is not this cluster's.
         long after = call.afterVersion() > committed.version() ? StreamPosition.FROM_NOW : call.afterVersion();
         long storedAfter = Math.max(call.openedAt(), StreamPosition.storedAfter(after));
-         boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
- Consumer<Kept> catchUp = kept -> followers.caughtUp(
+        boolean foreign = call.afterVersion() > committed.version() || committed.surelySkipped(storedAfter);
+        Consumer<Kept> catchUp = kept -> followers.caughtUp(
                 caller,
                 call.trader(),
                 merge(
                         committed.changedAfter(call.trader(), after, CATCH_UP_PAGE),
-                        applied(kept.orders), BY_VERSION, CATCH_UP_PAGE), committed.version(), foreign || storedAfter < kept.wholeAfter);
+                        applied(kept.orders),
+                        BY_VERSION,
+                        CATCH_UP_PAGE),
+                committed.version(),
+                foreign || storedAfter < kept.wholeAfter);
         if (storedAfter >= committed.evictedThrough()) {
             catchUp.accept(new Kept(List.of(), 0));
         } else {
             host.count(RouterEvent.STREAM_RESUMED_FROM_ARCHIVE);
-            archive.read(caller, orders -> new Kept(orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), orders.wholeAfter()), catchUp);
+            archive.read(
+                    caller,
+                    orders -> new Kept(
+                            orders.ofTraderAfter(call.trader(), storedAfter, CATCH_UP_PAGE), orders.wholeAfter()),
+                    catchUp);
         }
     }
 
