@@ -2,7 +2,7 @@ import { deliver, newId, path } from "../net/api.js";
 import { ask, field, Retype } from "../ui/dialog.js";
 import { element, fill, say, tag } from "../ui/dom.js";
 import { count } from "../ui/format.js";
-import { LIMIT_RULE, parseLimit, parseSize, SIZE_RULE } from "./figures.js";
+import { LIMIT_RULE, parseLimit, parseSize, RUN_ON_RULE, SIZE_RULE } from "./figures.js";
 import { isAnyPrice, sideLabel } from "./words.js";
 
 const FIGURE_REFUSED = ["size-limit", "value-limit", "position-limit", "distance-limit", "below-filled", "invalid"];
@@ -26,7 +26,7 @@ export function askToAmend(order, orders) {
   const about = tag("p");
   const fields = tag(
     "div.fields",
-    field("Size", { name: "size", inputmode: "numeric" }),
+    field("Size", { name: "size", inputmode: "decimal" }),
     field("Limit, net of fees", { name: "limit", inputmode: "decimal" }),
   );
   const [size, limit] = fields.querySelectorAll("input");
@@ -72,6 +72,7 @@ export function askToAmend(order, orders) {
       };
       if (typedIn.size === 0) throw new Retype(size, "Type a new size or a new limit.");
       if (change.size === 0) throw new Retype(size, SIZE_RULE);
+      if (size.value.includes(".") && typedIn.has(size) && !typedIn.has(limit)) throw new Retype(size, RUN_ON_RULE);
       if (change.limit === "") throw new Retype(limit, LIMIT_RULE);
       // The warning puts the focus in the limit, so a doubled Enter does not confirm it.
       if (warning.textContent && (!warned || document.activeElement === limit)) {

@@ -87,6 +87,7 @@ export function startSubmission(trader, ticket, orders, listener) {
     const closed = ticket.contract.name ? "" : "No contract is open.";
     const why = unconfirmed ? "The order before it has no answer yet." : closed || unaimed;
     const lack = ticket.lack();
+    const unreadFraction = ticket.hasFraction() && document.activeElement !== byId("send");
     if (why) {
       say(byId("ticket-problem"), ticket.value("size") && `Not sent. ${why}`);
       overtaken ||= ticket.value("size") !== "";
@@ -95,8 +96,9 @@ export function startSubmission(trader, ticket, orders, listener) {
       ticket.retype(lack.field);
       retyping = lack.field === "limit";
       listener.onEntered();
-    } else if (document.activeElement?.matches("input:not(.figure)") || (retyping && isAnyPrice(ticket.limit()))) {
+    } else if (document.activeElement?.matches("input:not(.figure)") || (retyping && isAnyPrice(ticket.limit())) || unreadFraction) {
       // The keys before this Enter may have been meant for another order: these fields take any, and a 1 may be a size.
+      // A size with decimals may hold a limit.
       byId("send").focus();
       say(byId("ticket-problem"), "Not sent yet. Read the button, and press Enter again.");
     } else {

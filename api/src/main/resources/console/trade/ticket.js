@@ -124,9 +124,15 @@ export class Ticket extends EventTarget {
     return { ...terms, ...(timeInForce === "gtd" && { expireAt: expiry() }), ...this.#options() };
   }
 
+  hasFraction() {
+    return this.value("size").includes(".");
+  }
+
   /** The first field that is empty or wrong. @returns {{field: string, rule: string} | null} */
   lack() {
     if (!parseSize(this.value("size"))) return { field: "size", rule: SIZE_RULE };
+    // A limit whose Tab was missed runs on from the size, and reads as its decimals.
+    if (!this.limit() && this.hasFraction()) return { field: "size", rule: "The size has decimals, and there is no limit. Type both." };
     if (!this.limit()) return { field: "limit", rule: LIMIT_RULE };
     if (this.#speedMistake()) return { field: "payForSpeed", rule: this.#speedMistake() };
     const rule = this.#timeMistake();
