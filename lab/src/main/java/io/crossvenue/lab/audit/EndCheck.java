@@ -15,6 +15,8 @@ final class EndCheck {
     private static final long SERVING_MAX_MICROS = 10_000_000;
     private static final long AFTER_TRAFFIC_MAX_MICROS = 30_000_000;
 
+    private static final long SAVED_WITHIN_MICROS = 100_000;
+
     private final RunFacts run;
     private final Audit.Options options;
     private final Violations violations;
@@ -119,18 +121,32 @@ final class EndCheck {
         return parent.children.stream()
                 .filter(child -> child.order.id.equals(request.id))
                 .filter(child -> child.done == null || !child.done.status.equals("lost"))
-                .filter(child -> !rejectIsForgotten(child, request))
+                .filter(child -> !rejectIsForgotten(parent, child, request))
                 .mapToLong(Child::arrivedAt)
                 .min()
                 .orElse(Spans.FOR_EVER);
     }
 
     /** A query that crossed the reject on its way does not count, since the router then heard the reject. */
-    private boolean rejectIsForgotten(Child child, Line query) {
+    private boolean rejectIsForgotten(Parent parent, Child child, Line query) {
         VenueFacts venue = run.venue(query.venue);
         return venue.forgetsRejects
                 && child.done != null
                 && child.done.status.equals("rejected")
-                && query.t > child.done.t + venue.answerMicros();
+                && query.t > child.done.t + venue.answerMicros()
+                && !mustHaveBeenHeard(parent, child, child.done);
+    }
+
+    /** The reject was clear and prompt, and no fault met it. Only the simulator knows that of its routers. */
+    private boolean mustHaveBeenHeard(Parent parent, Child child, Line reject) {
+        VenueFacts venue = run.venue(reject.venue);
+        long savedBy = reject.t + venue.answerMicros() + SAVED_WITHIN_MICROS + run.outages.jitterMicros();
+        Spans way = Spans.of(child.order.t, savedBy);
+        return parent.submit != null
+                && !reject.reason.equals("unavailable")
+                && reject.t - child.order.t <= venue.answerMicros()
+                && parent.requests.stream().noneMatch(line -> line.kind == Kind.WITHHELD && line.id.equals(reject.id))
+                && !venue.away.meets(child.order.t, savedBy)
+                && run.outages.faultless(parent.submit, way) == way.length();
     }
 }

@@ -107,9 +107,10 @@ final class PriceCheck {
                 && run.outages.faultless(submit, life) == life.length();
     }
 
-    /** A contract that the order left unfilled is a loss, even at its very limit. */
+    /** Size that the order left unfilled is a loss, even at its very limit, unless it is less than the venue's step. */
     private boolean endedShort(Miss miss) {
-        return choices(miss).stream().mapToLong(choice -> choice.fill.size).sum() < miss.submit.size;
+        long used = choices(miss).stream().mapToLong(choice -> choice.fill.size).sum();
+        return miss.submit.size - used >= run.venue(miss.side.venue()).sizeStep();
     }
 
     /**

@@ -63,7 +63,7 @@ final class VenueFacts {
         fractional |= size % Line.CONTRACT != 0;
     }
 
-    /** The least size that it has been seen to trade in. */
+    /** The least size that it trades in, by its own word or its fills. */
     long sizeStep() {
         return fractional ? 1 : Line.CONTRACT;
     }
@@ -79,6 +79,7 @@ final class VenueFacts {
         finality = fields.oneOf("finality", List.of("ordered", "deadline", "none"));
         String expiry = fields.oneOf("expiry", List.of("none", "exact", "seconds"));
         forgetsRejects = fields.flag("forgetsRejects", false);
+        fractional |= fields.flag("fractional", false);
         exactExpiry = expiry.equals("exact");
         anyExpiry = !expiry.equals("none");
         feedLagMicros = Math.max(feedLagMicros, fields.wholeOr("feedLagMicros", 0));

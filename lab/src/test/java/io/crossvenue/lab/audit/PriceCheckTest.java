@@ -20,6 +20,8 @@ class PriceCheckTest {
 
     static Stream<Named<RunRecords>> passedOver() {
         return Stream.of(
+                named("a fraction was left, and birch trades fractions", leaves("99.08", true)),
+                named("a whole contract was left beside a fraction", leaves("98.08", false)),
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
@@ -136,6 +138,7 @@ class PriceCheckTest {
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
                 named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
+                named("a fraction was left, and birch trades whole contracts", leaves("99.08", false)),
                 named("the offer went", offer(pays("0.52"), "0.50", 4_000, 5_005)),
                 named(
                         "the offer went and came back",
@@ -215,6 +218,17 @@ class PriceCheckTest {
 
     private static RunRecords pays(String price) {
         return pays(price, 100).report(5_010, "L", "filled", 100);
+    }
+
+    /** The order fills so much at a better price than birch's, and ends. */
+    private static RunRecords leaves(String filled, boolean birchTradesFractions) {
+        String fill = "'execId':'part','price':'0.50','fee':'0','liquidity':'taker','size':" + filled;
+        return offer(submitted(IOC), "0.50", 4_000, 6_000)
+                .line("venues/birch.jsonl", 0, "state", terms("ordered", 0) + ",'fractional':" + birchTradesFractions)
+                .child(5_002, "alder", "L-1", 100)
+                .venue(5_003, "alder", "fill", "L-1", fill)
+                .done(5_003, "alder", "L-1", "cancelled")
+                .client(5_010, "report", "'orderId':'L','status':'cancelled','filled':" + filled);
     }
 
     private static RunRecords paysForSpeed(String atMost) {
