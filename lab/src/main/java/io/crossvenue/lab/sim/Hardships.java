@@ -27,7 +27,14 @@ final class Hardships {
         Kind(double shareOfSeeds) {
             this.shareOfSeeds = shareOfSeeds;
         }
+
+        RandomGenerator drawsOf(long seed) {
+            return Streams.of(seed, "draw-" + name());
+        }
     }
+
+    /** In place of the fee that a seed draws for a listing elsewhere, which Kalshi's protocol cannot state. */
+    static final String KALSHI_LISTING_FEE = "{taker: {quadratic: '0.14'}, maker: {quadratic: '0.035'}, roundTo: '0.0001', rounding: cash}";
 
     private final Scenario base;
     private final RandomGenerator random;
@@ -44,11 +51,15 @@ final class Hardships {
     /** Adds to the seed's {@code --set} assignments, and to its events, which are in YAML. */
     static void draw(Scenario base, long seed, List<String> sets, List<String> events) {
         for (Kind kind : Kind.values()) {
-            RandomGenerator random = Streams.of(seed, "draw-" + kind.name());
+            RandomGenerator random = kind.drawsOf(seed);
             if (random.nextDouble() < kind.shareOfSeeds) {
                 new Hardships(base, random, sets, events).add(kind);
             }
         }
+    }
+
+    static boolean speaksKalshi(long seed) {
+        return Kind.KALSHI.drawsOf(seed).nextDouble() < Kind.KALSHI.shareOfSeeds;
     }
 
     private void add(Kind kind) {
@@ -74,10 +85,11 @@ final class Hardships {
         set(venue, "fee.rounding", pick("cash", "cash", "up", "half-even"));
     }
 
-    /** Kalshi's protocol cannot state the fee that a seed may have drawn for a listing. */
     private void speakKalshi(String venue) {
         set(venue, "protocol", "kalshi");
-        sets.removeIf(each -> each.startsWith("venues." + venue + ".listings.C0.fee"));
+        if (sets.removeIf(each -> each.startsWith("venues." + venue + ".listings.C0.fee"))) {
+            set(venue, "listings.C0.fee", KALSHI_LISTING_FEE);
+        }
     }
 
     private void showPhantoms() {

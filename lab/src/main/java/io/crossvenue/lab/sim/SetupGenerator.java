@@ -156,13 +156,8 @@ public final class SetupGenerator {
         perhaps(0.3, key + "selfTrade", "cancel-resting");
         perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
         perhaps(0.2, key + "listings.C0.tick", "'0.001'");
-        // Kalshi's protocol cannot state this fee.
-        boolean publishesFees =
-                Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.FIX;
-        perhaps(
-                publishesFees ? 0.2 : 0,
-                key + "listings.C0.fee",
-                "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
+        boolean kalshi = Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.KALSHI;
+        perhaps(0.2, key + "listings.C0.fee", kalshi ? Hardships.KALSHI_LISTING_FEE : "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
     }
 
     private Conditions conditions() {

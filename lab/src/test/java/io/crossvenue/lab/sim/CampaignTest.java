@@ -15,7 +15,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CampaignTest {
-    /** An operator would settle a child that a fault of ours has left stuck, so seeds with one come on top of these. */
+    /**
+     * An operator would settle a child that a fault of ours has left stuck, and Kalshi's protocol overrides a venue's other
+     * draws. So seeds with either come on top of these.
+     */
     private static final int SEEDS_WITHOUT_OPERATOR = 300;
 
     /**
@@ -70,7 +73,7 @@ class CampaignTest {
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
         long lastSeed = LongStream.iterate(1, seed -> seed + 1)
-                .filter(seed -> !HastyOperator.attends(seed))
+                .filter(seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed))
                 .skip(SEEDS_WITHOUT_OPERATOR - 1)
                 .findFirst()
                 .orElseThrow();

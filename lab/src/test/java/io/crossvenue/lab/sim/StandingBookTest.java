@@ -1,5 +1,10 @@
 package io.crossvenue.lab.sim;
 
+import java.util.Map;
+import java.util.HashMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.crossvenue.core.order.OrderIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -59,22 +64,30 @@ class StandingBookTest {
                 .isEqualTo(report.counts().get("acknowledged"));
     }
 
-    /** The venue reports nothing and its feed is frozen while a jump fills some of the 8,000 children that rest there. */
-    @Test
-    void aFillWhoseReportIsLostIsFoundWithinThreeSecondsInALargeBook() throws IOException {
+    /** The venue reports nothing and its feed is frozen while a jump fills some of the children that rest there. */
+    @ParameterizedTest
+    @CsvSource({"fix, 15000", "kalshi, 4000"})
+    void aFillWhoseReportIsLostIsFoundWithinThreeSecondsInALargeBook(String protocol, int children) throws IOException {
         Report report = run(
                 STANDING,
-                "standing.orders=8000",
+                "standing.orders=" + children,
                 "standing.lifeSec=3000",
                 "orders.perSec=1",
                 "durationSec=14",
                 "venues={birch: null, cedar: null, dogwood: null, elm: null, fir: null}",
+                "venues.alder.protocol=" + protocol,
                 "events=[{atSec: 3, do: feedFreeze, venue: alder, forSec: 10}, {atSec: 3, do: faults, venue: alder, set: {lostReport: 1}, forSec: 2},"
                         + " {atSec: 4, do: jump, contracts: 2, by: '0.12'}]");
 
-        assertThat(lines("submit").size() - lines("cancel").size())
-                .as("orders that filled")
-                .isGreaterThan(50);
+        Map<String, Long> toldAt = new HashMap<>();
+        lines("report").stream()
+                .filter(line -> line.get("status").asText().equals("filled"))
+                .forEach(line -> toldAt.putIfAbsent(line.get("orderId").asText(), line.get("t").asLong()));
+        Map<String, Long> lastFillAt = new HashMap<>();
+        lines("venues/alder.jsonl", "fill").forEach(fill -> lastFillAt.put(OrderIds.parentOf(fill.get("id").asText()), fill.get("t").asLong()));
+        assertThat(toldAt)
+                .hasSizeGreaterThan(50)
+                .allSatisfy((order, at) -> assertThat(at - lastFillAt.get(order)).as(order).isLessThan(3_000_000));
         assertThat(report.violations()).isEmpty();
     }
 
@@ -127,10 +140,14 @@ class StandingBookTest {
     }
 
     private List<JsonNode> lines(String event) throws IOException {
+        return lines(Audit.CLIENT_RECORD, event);
+    }
+
+    private List<JsonNode> lines(String file, String event) throws IOException {
         return new ObjectMapper()
                         .readerFor(JsonNode.class)
                         .<JsonNode>readValues(
-                                folder.resolve(Audit.CLIENT_RECORD).toFile())
+                                folder.resolve(file).toFile())
                         .readAll()
                         .stream()
                         .filter(line -> line.get("event").asText().equals(event))
