@@ -1,5 +1,6 @@
 package io.crossvenue.venuekalshi;
 
+import io.crossvenue.venuekalshi.markets.RecentFees;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.MarketList;
 import io.crossvenue.adapter.OrderSession;
@@ -36,6 +37,7 @@ public final class KalshiAdapter implements VenueAdapter {
     private static final int LOGON_NAME_MAX = 26;
 
     private final ExchangeShards exchanges = new ExchangeShards();
+    private final RecentFees fees = new RecentFees();
     private volatile @Nullable SigningKey key;
 
     /** One that reads its key from the file that the configuration names. */
@@ -101,7 +103,7 @@ public final class KalshiAdapter implements VenueAdapter {
 
     @Override
     public FeedSession openFeed(VenueAccess venue, FeedSession.Listener listener) {
-        return new KalshiFeed(account(venue), exchanges, listener);
+        return new KalshiFeed(account(venue), exchanges, fees, listener);
     }
 
     @Override

@@ -157,12 +157,12 @@ final class CancelLog {
     }
 
     /**
-     * The venue does not say who cancelled the child. It may be a cancel that a restored log has forgotten, so its size is not
-     * routed again. It may as well be the venue's own, so the desk trades on.
+     * The venue does not say who cancelled the child, so it may have been a pull, or a cancel that a restored log has forgotten.
+     * That such a report came unasked rules out neither, since the venue need not have sent it to the logon that cancelled.
      */
     void cancelledUnexplained(Order order, Child child) {
-        if (child.intent().resting() && !isAccountedFor(order, child)) {
-            byHand.unexplained(order, child);
+        if (child.intent().resting()) {
+            cancelledOnRequest(order, child, false);
         }
     }
 

@@ -76,10 +76,6 @@ final class CancelsByHand {
         });
     }
 
-    void unexplained(Order order, Child child) {
-        stop(order, child, "cancelled");
-    }
-
     void reduced(Order order, Child child) {
         stop(order, child, "made smaller");
     }

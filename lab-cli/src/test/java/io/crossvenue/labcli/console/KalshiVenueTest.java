@@ -1,5 +1,8 @@
 package io.crossvenue.labcli.console;
 
+import java.time.Instant;
+import static org.openqa.selenium.Keys.ENTER;
+import static org.openqa.selenium.Keys.TAB;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -42,6 +45,21 @@ class KalshiVenueTest extends ConsoleFixture {
 
         terminal.await("explain " + id, "finished");
         assertThat(terminal.json("explain " + id).findValue("filled").asText()).isEqualTo("2.37");
+        Path record = CLUSTER.file().resolveSibling("venues/birch.jsonl");
+        terminal.ok("admin reconcile --to " + Instant.now() + " birch=" + record);
+    }
+
+    @Test
+    void theTicketSendsAFractionAtTheSecondEnterAndNeverALimitThatRanIntoTheSize() {
+        openContract(0, CLUSTER.key(0), "C2");
+        browser.press("b10", "0.25", ENTER);
+        browser.sees("#ticket-problem", "The size has decimals");
+
+        browser.press("10.25", TAB, "0.05", ENTER);
+        browser.sees("#ticket-problem", "press Enter again");
+        browser.press(ENTER);
+
+        browser.sees("#ticket-result", "Buy 10.25 YES of C2", "Accepted");
     }
 
     @Test

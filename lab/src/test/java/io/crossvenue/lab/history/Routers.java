@@ -1,5 +1,10 @@
 package io.crossvenue.lab.history;
 
+import io.crossvenue.config.VenueEntry;
+import io.crossvenue.lab.scenario.PublishedTerms;
+import io.crossvenue.venue.kalshi.DeskKey;
+import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.SigningKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -161,6 +166,32 @@ final class Routers {
         return routers;
     }
 
+    /** Alder speaks Kalshi's protocol, and the desk expects it to charge nothing. */
+    static Routers onKalshi(long seed) {
+        VenueSettings kalshi = new ObjectMapper().convertValue(Map.of("protocol", "kalshi"), VenueSettings.class);
+        VenueConfig config = configOf("alder", 1, kalshi);
+        VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem"));
+        Routers routers = new Routers(
+                seed,
+                id -> forgetful(
+                        id,
+                        ArchiveOptions.DEFAULT,
+                        1,
+                        3,
+                        List.of(new RouterSettings.VenueEndpoint(
+                                entry.terms("alder"),
+                                new KalshiAdapter(SigningKey.ofPem(DeskKey.privatePem(config))),
+                                new VenueAddress("alder", config.fix(), config.feed(), entry.settings()),
+                                null))),
+                host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
+        routers.venueHost = routers.world.machine("alder").start();
+        routers.venue = new Venue(routers.venueHost, config);
+        routers.offerAt("0.50");
+        routers.nodes.forEach(Node::startAsCreated);
+        routers.awaitReady();
+        return routers;
+    }
+
     static String onAnotherShard(int shards) {
         return IntStream.range(1, 100)
                 .mapToObj(i -> "C" + i)
@@ -257,24 +288,11 @@ final class Routers {
     }
 
     private Venue openVenue(String name, Host host, VenueSettings terms) {
-        return new Venue(
-                host,
-                new VenueConfig(
-                        name,
-                        1,
-                        0,
-                        new Address(name, 1),
-                        new Address(name, 2),
-                        null,
-                        null,
-                        Path.of("/r"),
-                        venueContracts,
-                        null,
-                        1,
-                        0,
-                        null,
-                        terms,
-                        null));
+        return new Venue(host, configOf(name, venueContracts, terms));
+    }
+
+    private static VenueConfig configOf(String name, int contracts, VenueSettings terms) {
+        return new VenueConfig(name, 1, 0, new Address(name, 1), new Address(name, 2), null, null, Path.of("/r"), contracts, null, 1, 0, null, terms, null);
     }
 
     /** Alder's record so far. */
@@ -435,8 +453,19 @@ final class Routers {
             int count,
             VenueAdapter adapter,
             String... venues) {
-        Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
+        return forgetful(id, archive, shards, count, Stream.of(venues)
+                        .map(name -> new RouterSettings.VenueEndpoint(
+                                new VenueTerms(name, finality, 100, 100_000, 0, free),
+                                adapter,
+                                new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
+                                null))
+                        .toList());
+    }
+
+    private static RouterSettings forgetful(
+            int id, ArchiveOptions archive, int shards, int count, List<RouterSettings.VenueEndpoint> venues) {
+        Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
         DeskChange desk = new DeskChange.Together(List.of(
                 new DeskChange.PutContracts(
                         contracts.map(name -> new Contract(name, "", List.of())).toList()),
@@ -453,13 +482,7 @@ final class Routers {
                 Path.of("/shm"),
                 null,
                 Options.DEFAULT.withSnapshotEntries(20).withSegmentBytes(16 << 10),
-                Stream.of(venues)
-                        .map(name -> new RouterSettings.VenueEndpoint(
-                                new VenueTerms(name, finality, 100, 100_000, 0, free),
-                                adapter,
-                                new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
-                                null))
-                        .toList(),
+                venues,
                 () -> desk,
                 0,
                 archive,

@@ -1,6 +1,5 @@
 package io.crossvenue.venuekalshi.markets;
 
-import io.crossvenue.adapter.FeedSession;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +16,7 @@ public final class ExchangeShards {
     }
 
     void learn(KalshiMarket market) {
-        if (market.exchange() == null || market.state() == FeedSession.SymbolState.CLOSED) {
+        if (market.exchange() == null || market.hasClosed()) {
             byTicker.remove(market.ticker());
         } else {
             byTicker.put(market.ticker(), market.exchange());

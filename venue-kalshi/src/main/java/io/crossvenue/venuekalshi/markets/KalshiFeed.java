@@ -59,12 +59,12 @@ public final class KalshiFeed implements FeedSession {
     private long throughMicros;
     private long saidMicros;
 
-    public KalshiFeed(KalshiAccount account, ExchangeShards exchanges, Listener router) {
+    public KalshiFeed(KalshiAccount account, ExchangeShards exchanges, RecentFees recentFees, Listener router) {
         this.exchanges = exchanges;
         this.router = router;
         loop = account.loop();
         reads = new RestPool(account, account.reads());
-        fees = new MarketFees(loop, reads);
+        fees = new MarketFees(loop, reads, recentFees);
         stream = new KalshiStream(account, account.marketStream(), BEAT_NS, new Frames());
     }
 
@@ -168,6 +168,7 @@ public final class KalshiFeed implements FeedSession {
         }
         if (!added.isEmpty()) {
             stream.subscribe("orderbook_delta", subscription);
+            fees.hurry();
         }
     }
 

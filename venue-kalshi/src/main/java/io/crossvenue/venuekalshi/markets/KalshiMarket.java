@@ -15,14 +15,14 @@ import org.jspecify.annotations.Nullable;
  * @param exchange the number of the exchange shard that trades it, if the venue says
  * @param payout what YES pays, once there is a result that is not in dispute
  */
-record KalshiMarket(
+public record KalshiMarket(
         String ticker,
         String event,
         FeedSession.SymbolState state,
         int tick,
         @Nullable Integer exchange,
         @Nullable Integer payout) {
-    static KalshiMarket of(JsonNode json) {
+    public static KalshiMarket of(JsonNode json) {
         String status = KalshiJson.text(json, "status");
         int tick = 0;
         for (JsonNode band : json.path("price_ranges")) {
@@ -39,6 +39,10 @@ record KalshiMarket(
                 tick,
                 json.hasNonNull("exchange_index") ? json.path("exchange_index").asInt() : null,
                 Set.of("determined", "amended", "finalized").contains(status) ? payout(json) : null);
+    }
+
+    public boolean hasClosed() {
+        return state == FeedSession.SymbolState.CLOSED;
     }
 
     private static @Nullable Integer payout(JsonNode json) {

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades. */
+/** One market's book. Kalshi sends changes and the router wants totals. The router sees it only while the market trades, and once its fee has been read. */
 final class MarketBook {
     final String ticker;
     boolean subscribed;
@@ -22,6 +22,7 @@ final class MarketBook {
     private boolean described;
     private @Nullable KalshiMarket market;
     private boolean hasSnapshot;
+    private boolean feeRead;
     private @Nullable FeeSchedule fee;
 
     MarketBook(String ticker, FeedSession.Listener router) {
@@ -44,8 +45,15 @@ final class MarketBook {
         }
     }
 
+    /** The fee is null if the venue has been asked, and gives no rates. */
     void charge(@Nullable FeeSchedule latest) {
-        if (!Objects.equals(fee, latest)) {
+        if (!feeRead) {
+            feeRead = true;
+            fee = latest;
+            if (shown()) {
+                show();
+            }
+        } else if (!Objects.equals(fee, latest)) {
             fee = latest;
             if (market != null && shown()) {
                 router.terms(key, new ListingTerms(market.tick(), 0, fee));
@@ -76,7 +84,7 @@ final class MarketBook {
     }
 
     private boolean shown() {
-        return described && hasSnapshot && market != null && market.state() == FeedSession.SymbolState.OPEN;
+        return described && hasSnapshot && feeRead && market != null && market.state() == FeedSession.SymbolState.OPEN;
     }
 
     private void show() {
@@ -87,7 +95,7 @@ final class MarketBook {
             if (market.payout() != null) {
                 router.resolved(key, market.payout());
             }
-        } else if (hasSnapshot) {
+        } else if (shown()) {
             router.reset(key, FeedSession.SymbolState.OPEN);
             bids.forEach((price, size) -> router.level(key, true, price, size));
             asks.forEach((price, size) -> router.level(key, false, price, size));

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what each market charges. A fee belongs to a series, and an event may override it. A market names only its event, so
- * events are read first. It makes one read at each turn, of whatever has waited longest.
+ * events are read first. It makes one read at each turn, of whatever has waited longest. A market is not shown
+ * until its fee has been read, so the first few reads wait for no turn.
  */
 final class MarketFees {
     /** Kalshi's API gives only multipliers of this rate, which is in its fee schedule. It is in millionths. */
@@ -33,16 +34,21 @@ final class MarketFees {
     private static final int EVENTS_PER_READ = 50;
     private static final long FRESH_NS = 300_000 * Time.MILLIS;
 
+    private static final int EARLY_READS = 4;
+
     private final Loop loop;
+    private final RecentFees recent;
     private final RestPool reads;
     private final Map<String, Source> events = new LinkedHashMap<>();
     private final Map<String, Source> series = new LinkedHashMap<>();
+    private int earlyReads;
 
     /** An event or a series. */
     private static final class Source {
         final String ticker;
         final Set<MarketBook> books = new LinkedHashSet<>();
         long staleFromNs;
+        boolean answered;
 
         @Nullable
         Source series;
@@ -65,15 +71,27 @@ final class MarketFees {
         }
     }
 
-    MarketFees(Loop loop, RestPool reads) {
+    MarketFees(Loop loop, RestPool reads, RecentFees recent) {
         this.loop = loop;
         this.reads = reads;
+        this.recent = recent;
+        recent.byEvent.values().removeIf(last -> !isFresh(last));
     }
 
     void follow(MarketBook book, String eventTicker) {
         Source event = sourceIn(events, eventTicker);
-        if (event.books.add(book)) {
+        RecentFees.Reading last = recent.byEvent.get(eventTicker);
+        event.books.add(book);
+        if (usualOf(event).answered) {
             book.charge(feeOf(event));
+        } else if (last != null && isFresh(last)) {
+            book.charge(last.fee());
+        }
+    }
+
+    void hurry() {
+        if (earlyReads++ < EARLY_READS) {
+            turn();
         }
     }
 
@@ -96,16 +114,16 @@ final class MarketFees {
                 if (event != null) {
                     event.read(json, "_override");
                     event.series = sourceIn(series, KalshiJson.text(json, "series_ticker"));
-                    publish(event);
                 }
             }
+            batch.forEach(this::publish);
         });
     }
 
     private void readSeries(Source one) {
         read("/series" + RestPool.segment(one.ticker), List.of(one), body -> {
             one.read(body.path("series"), "");
-            events.values().stream().filter(event -> one.equals(event.series)).forEach(MarketFees::publish);
+            events.values().stream().filter(event -> one.equals(event.series)).forEach(this::publish);
         });
     }
 
@@ -114,8 +132,12 @@ final class MarketFees {
         sources.forEach(source -> source.staleFromNs = loop.nowNs());
         reads.get(uri, answer -> {
             if (answer.ok()) {
-                sources.forEach(source -> source.staleFromNs = loop.nowNs() + FRESH_NS);
+                for (Source source : sources) {
+                    source.answered = true;
+                    source.staleFromNs = loop.nowNs() + FRESH_NS;
+                }
                 then.accept(answer.body());
+                hurry();
             }
         });
     }
@@ -133,14 +155,25 @@ final class MarketFees {
                 .toList();
     }
 
-    private static void publish(Source event) {
-        FeeSchedule fee = feeOf(event);
-        event.books.forEach(book -> book.charge(fee));
+    private void publish(Source event) {
+        if (usualOf(event).answered) {
+            FeeSchedule fee = feeOf(event);
+            recent.byEvent.put(event.ticker, new RecentFees.Reading(fee, loop.wallMicros()));
+            event.books.forEach(book -> book.charge(fee));
+        }
     }
 
-    /** Null if it is not yet known, or is of a kind whose rates the API does not give. */
+    private boolean isFresh(RecentFees.Reading last) {
+        return Math.abs(loop.wallMicros() - last.atMicros()) < FRESH_NS / 1_000;
+    }
+
+    private static Source usualOf(Source event) {
+        return Objects.requireNonNullElse(event.series, event);
+    }
+
+    /** Null if the API does not list the event, or gives no rates for its kind of fee. */
     private static @Nullable FeeSchedule feeOf(Source event) {
-        Source usual = Objects.requireNonNullElse(event.series, event);
+        Source usual = usualOf(event);
         String type = event.type == null || event.type.isEmpty() ? usual.type : event.type;
         BigDecimal multiplier = event.multiplier == null ? usual.multiplier : event.multiplier;
         if (type == null || multiplier == null) {

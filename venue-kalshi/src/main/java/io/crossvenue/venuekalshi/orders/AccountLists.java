@@ -116,6 +116,9 @@ final class AccountLists {
             body.path("orders").forEach(page::add);
             String next = AccountReads.cursor(body);
             if (next.isEmpty() && resting) {
+                if (listAsOfMicros != 0) {
+                    news.allRestingListed(); // This session has read the list from its start.
+                }
                 orders(page, sinceMicros, RECENT);
             } else {
                 page.send(next.isEmpty() ? "" : cursor.charAt(0) + next);
@@ -131,7 +134,7 @@ final class AccountLists {
     private final class Page {
         private final String requestId;
         private final long asOfMicros;
-        private final Map<String, ListedChild> listed = new LinkedHashMap<>();
+        private final Map<String, KalshiOrder> listed = new LinkedHashMap<>();
 
         Page(String requestId, long asOfMicros) {
             this.requestId = requestId;
@@ -141,13 +144,13 @@ final class AccountLists {
         void add(JsonNode json) {
             KalshiOrder order = news.read(json);
             if (order != null) {
-                listed.put(order.orderId(), news.listed(order));
+                news.learn(order);
+                listed.put(order.orderId(), order);
             }
         }
 
         void send(String nextCursor) {
-            router.statusPage(
-                    new StatusPage(requestId, reads.nowMicros(), asOfMicros, List.copyOf(listed.values()), nextCursor));
+            news.onceExplained(listed.values(), () -> router.statusPage(new StatusPage(requestId, reads.nowMicros(), asOfMicros, listed.values().stream().map(news::listed).toList(), nextCursor)));
         }
     }
 }

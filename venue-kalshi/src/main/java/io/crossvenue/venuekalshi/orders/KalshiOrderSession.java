@@ -70,8 +70,8 @@ public final class KalshiOrderSession implements OrderSession {
         writes = new RestPool(account, account.trading());
         reads = new AccountReads(new RestPool(account, account.reads()), stream::venueMicros);
         children = new KnownChildren(name);
-        groups = new OrderGroups(account.loop(), writes);
-        news = new OrderNews(children, groups);
+        groups = new OrderGroups(account.loop(), name, writes, reads.pool);
+        news = new OrderNews(children, groups, new CancelCauses(account.loop(), reads, groups));
         queries = new OrderQueries(reads, children, groups, news, router);
         lists = new AccountLists(reads, children, news, router);
     }
@@ -231,8 +231,8 @@ public final class KalshiOrderSession implements OrderSession {
     private void poll() {
         if (!writes.isClosed()) {
             reads.askAsOf(failure -> {}, asOfMicros -> {});
-            // Kalshi states only what is available, for all its exchange shards together. This read has a budget of its
-            // own.
+            // Kalshi states only what is available, for all its exchange shards together. 
+            // This read has a budget of its own.
             reads.get("/portfolio/balance", "balance_dollars", failure -> {}, body -> {
                 long micros = KalshiJson.money(body, "balance_dollars");
                 router.balance(micros, micros);
@@ -274,7 +274,7 @@ public final class KalshiOrderSession implements OrderSession {
 
         private void subscribed(String channel) {
             if (channelsAwaited.remove(channel) && channelsAwaited.isEmpty()) {
-                groups.prepare(reads.pool, KalshiOrderSession.this::logOn);
+                groups.prepare(KalshiOrderSession.this::logOn);
                 account.loop().schedule(GROUPS_AWAITED_NS, KalshiOrderSession.this::logOn);
             }
         }
@@ -297,7 +297,7 @@ public final class KalshiOrderSession implements OrderSession {
             KalshiOrder order = news.read(json);
             if (order != null) {
                 long atMicros = order.updatedMicros() == 0 ? stream.venueMicros() : order.updatedMicros();
-                router.report(news.found(order, atMicros, 0, atMicros));
+                news.onceExplained(List.of(order), () -> router.report(news.found(order, atMicros, 0, atMicros)));
             }
         }
     }

@@ -82,6 +82,10 @@ final class KnownChildren {
         return child;
     }
 
+    boolean hasEnded(Known child) {
+        return ended.containsKey(child.childId);
+    }
+
     void ended(Known child) {
         live.remove(child.childId);
         ended.put(child.childId, child);

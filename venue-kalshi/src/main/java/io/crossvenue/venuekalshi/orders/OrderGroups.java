@@ -1,5 +1,6 @@
 package io.crossvenue.venuekalshi.orders;
 
+import io.crossvenue.venuekalshi.link.RestAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.core.Time;
@@ -9,7 +10,6 @@ import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -30,20 +30,26 @@ final class OrderGroups {
     /** The highest that Kalshi takes. A group triggers itself if it fills more within 15 s. */
     private static final int CONTRACTS_LIMIT = 1_000_000;
 
+    /** A group has no name. So each session lowers that limit by a number below this, by which its successors know its groups. */
+    private static final int MARKS = 50_000;
+
     private static final int TRIGGERED_KEPT = 10_000;
+    private static final long READ_AGAIN_NS = 5_000 * Time.MILLIS;
     private static final long RETRY_NS = 500 * Time.MILLIS;
 
-    /** An account has only so many groups. A triggered one stays this long, so that a successor can tell why its orders ended. */
-    private static final long DELETE_AFTER_NS = 60_000 * Time.MILLIS;
+    final SpentGroups spent;
 
     private final Loop loop;
     private final RestPool writes;
+    private final RestPool reads;
+    private final long contractsLimit;
     private final Map<Kind, Group> current = new HashMap<>();
     private final Map<Kind, Long> askedNs = new HashMap<>();
-    private final Map<String, Group> byId = new HashMap<>();
 
     /** The groups whose triggering has been asked for, oldest first, and whether the venue has confirmed it. */
     private final Map<String, Boolean> triggered = new LinkedHashMap<>();
+
+    private boolean everRead;
 
     private record Kind(int exchange, boolean rests) {}
 
@@ -51,7 +57,6 @@ final class OrderGroups {
     private static final class Group {
         final String id;
         final Kind kind;
-        final Set<String> liveChildren = new HashSet<>();
         int given;
 
         Group(String id, Kind kind) {
@@ -61,7 +66,7 @@ final class OrderGroups {
     }
 
     /** A group, as it is committed with a child. */
-    private record Fence(int exchange, String id) {
+    record Fence(int exchange, String id) {
         static @Nullable Fence of(VenueOrder child) {
             String[] parts = child.fence().split(":", 2);
             return parts.length < 2 ? null : new Fence(Integer.parseInt(parts[0]), parts[1]);
@@ -72,20 +77,50 @@ final class OrderGroups {
         }
     }
 
-    OrderGroups(Loop loop, RestPool writes) {
+    OrderGroups(Loop loop, String session, RestPool writes, RestPool reads) {
         this.loop = loop;
         this.writes = writes;
+        this.reads = reads;
+        contractsLimit = CONTRACTS_LIMIT - 1L - Math.floorMod(session.hashCode(), MARKS);
+        spent = new SpentGroups(loop, writes, id -> noteTriggered(id, false));
     }
 
-    /** Makes the first groups on each exchange shard, and learns which groups earlier sessions have triggered. */
-    void prepare(RestPool reads, Runnable whenReady) {
-        reads.get(
-                PATH,
-                answer -> answer.body().path("order_groups").forEach(group -> {
-                    if (group.path("is_auto_cancel_enabled").asBoolean()) {
-                        noteTriggered(KalshiJson.text(group, "id"), true);
-                    }
-                }));
+    /** Whether the answer to a trigger or a deletion shows that the group takes no more orders. */
+    static boolean isClosedBy(RestAnswer answer) {
+        return answer.ok() || answer.code().equals("order_group_not_found");
+    }
+
+    /** Learns which groups have been triggered, and which earlier sessions have left. The task runs only if that succeeds. */
+    void read(Runnable then) {
+        reads.get(PATH, answer -> {
+            if (answer.ok()) {
+                everRead = true;
+                answer.body().path("order_groups").forEach(this::learn);
+                then.run();
+            }
+        });
+    }
+
+    private void learn(JsonNode group) {
+        String id = KalshiJson.text(group, "id");
+        if (group.path("is_auto_cancel_enabled").asBoolean()) {
+            noteTriggered(id, true);
+        }
+        if (group.path("contracts_limit_fp").asDouble() == (double) contractsLimit && inUse(id) == null) {
+            spent.add(new Fence(group.path("exchange_index").asInt(), id), true);
+        }
+    }
+
+    private void readUntilAnswered() {
+        if (!everRead && !reads.isClosed()) {
+            read(() -> {});
+            loop.schedule(READ_AGAIN_NS, this::readUntilAnswered);
+        }
+    }
+
+    /** Makes the first groups on each exchange shard. */
+    void prepare(Runnable whenReady) {
+        readUntilAnswered();
         reads.get("/exchange/status", answer -> {
             Set<Integer> exchanges = new TreeSet<>(Set.of(0));
             answer.body()
@@ -117,9 +152,8 @@ final class OrderGroups {
         Fence fence = Fence.of(child);
         if (fence != null) {
             order.put("order_group_id", fence.id).put("exchange_index", fence.exchange);
-            Group group = byId.get(fence.id);
-            if (group != null && group.kind.rests) {
-                group.liveChildren.add(child.childId());
+            if (!child.immediate()) {
+                spent.rests(fence.id, child.childId());
             }
         }
     }
@@ -127,14 +161,7 @@ final class OrderGroups {
     void ended(VenueOrder child) {
         Fence fence = Fence.of(child);
         if (fence != null) {
-            ended(fence.id, child.childId());
-        }
-    }
-
-    void ended(String groupId, String childId) {
-        Group group = byId.get(groupId);
-        if (group != null) {
-            group.liveChildren.remove(childId);
+            spent.ended(fence.id, child.childId());
         }
     }
 
@@ -162,11 +189,9 @@ final class OrderGroups {
         if (fence != null && !shutsOut(child)) {
             noteTriggered(fence.id, false);
             writes.send(HttpMethod.PUT, fence.uri("/trigger"), KalshiJson.object(), answer -> {
-                if (answer.ok() && !byId.containsKey(fence.id)) {
-                    loop.schedule(DELETE_AFTER_NS, () -> delete(fence));
-                }
-                if (answer.ok() || answer.code().equals("order_group_not_found")) {
+                if (isClosedBy(answer)) {
                     noteTriggered(fence.id, true);
+                    spent.emptied(fence.id);
                 }
             });
         }
@@ -177,11 +202,16 @@ final class OrderGroups {
         if (triggered.size() > TRIGGERED_KEPT) {
             triggered.remove(triggered.keySet().iterator().next());
         }
-        Group group = byId.get(groupId);
-        if (group != null && current.remove(group.kind, group)) {
-            deleteOnceEmpty(group);
+        Group group = inUse(groupId);
+        if (group != null) {
+            current.remove(group.kind);
+            retire(group);
             create(group.kind, () -> {});
         }
+    }
+
+    private @Nullable Group inUse(String groupId) {
+        return current.values().stream().filter(group -> group.id.equals(groupId)).findAny().orElse(null);
     }
 
     private void create(Kind kind, Runnable then) {
@@ -191,34 +221,22 @@ final class OrderGroups {
         }
         askedNs.put(kind, loop.nowNs());
         JsonNode terms =
-                KalshiJson.object().put("contracts_limit", CONTRACTS_LIMIT).put("exchange_index", kind.exchange);
+                KalshiJson.object().put("contracts_limit", contractsLimit).put("exchange_index", kind.exchange);
         writes.send(HttpMethod.POST, PATH + "/create", terms, answer -> {
             if (answer.ok()) {
                 askedNs.remove(kind);
                 Group group = new Group(KalshiJson.text(answer.body(), "order_group_id"), kind);
-                byId.put(group.id, group);
+                spent.made(group.id);
                 Group replaced = current.put(kind, group);
                 if (replaced != null) {
-                    deleteOnceEmpty(replaced);
+                    retire(replaced);
                 }
                 then.run();
             }
         });
     }
 
-    /** Deleting a group cancels its orders. */
-    private void deleteOnceEmpty(Group group) {
-        loop.schedule(DELETE_AFTER_NS, () -> {
-            if (group.liveChildren.isEmpty() || wasTriggered(group.id)) {
-                byId.remove(group.id);
-                delete(new Fence(group.kind.exchange, group.id));
-            } else if (!writes.isClosed()) {
-                deleteOnceEmpty(group);
-            }
-        });
-    }
-
-    private void delete(Fence fence) {
-        writes.send(HttpMethod.DELETE, fence.uri(""), null, answer -> {});
+    private void retire(Group group) {
+        spent.add(new Fence(group.kind.exchange, group.id), false);
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.venuekalshi.orders;
 
+import java.util.Collection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
@@ -16,11 +17,13 @@ final class OrderNews {
 
     private final KnownChildren children;
     private final OrderGroups groups;
+    private final CancelCauses causes;
 
     /** The account's latest fills, other shards' too, so that a list of fills costs nothing more when none was missed. */
     private final Set<String> fillIds = new LinkedHashSet<>();
 
-    OrderNews(KnownChildren children, OrderGroups groups) {
+    OrderNews(KnownChildren children, OrderGroups groups, CancelCauses causes) {
+        this.causes = causes;
         this.children = children;
         this.groups = groups;
     }
@@ -31,15 +34,44 @@ final class OrderNews {
         return children.isOurs(json) ? KalshiOrder.of(json) : null;
     }
 
-    ListedChild listed(KalshiOrder order) {
+    /** Runs the task once all has been read that could explain why these orders were cancelled. Usually that is at once. */
+    void onceExplained(Collection<KalshiOrder> orders, Runnable then) {
+        causes.lookUp(
+                orders.stream()
+                        .filter(order -> reason(order, learn(order)).equals(VenueReport.Found.UNEXPLAINED))
+                        .map(KalshiOrder::ticker)
+                        .toList(),
+                then);
+    }
+
+    KnownChildren.Known learn(KalshiOrder order) {
         KnownChildren.Known child =
                 children.found(order.clientId(), order.orderId(), order.state().ended());
-        if (order.state().ended()) {
-            groups.ended(order.group(), child.childId);
+        if (children.hasEnded(child)) {
+            groups.spent.ended(order.group(), child.childId);
+        } else if (!order.group().isEmpty()) {
+            groups.spent.rests(order.group(), child.childId);
         }
-        String reason = order.reason();
-        if (reason.equals(VenueReport.Found.UNEXPLAINED) && (child.cancelSent || groups.wasTriggered(order.group()))) {
-            reason = child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
+        return child;
+    }
+
+    void allRestingListed() {
+        groups.spent.allRestingListed();
+    }
+
+    private String reason(KalshiOrder order, KnownChildren.Known child) {
+        if (order.reason().equals(VenueReport.Found.UNEXPLAINED) && (child.cancelSent || groups.wasTriggered(order.group()))) {
+            return child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
+        }
+        return order.reason();
+    }
+
+    /** Call it from {@link #onceExplained}. */
+    ListedChild listed(KalshiOrder order) {
+        KnownChildren.Known child = learn(order);
+        String reason = reason(order, child);
+        if (reason.equals(VenueReport.Found.UNEXPLAINED) && causes.hasClosed(order.ticker())) {
+            reason = "closed";
         }
         return new ListedChild(
                 child.childId,

@@ -57,7 +57,7 @@ final class OrderQueries {
         search.find(child, ticker, failure -> {}, json -> {
             KalshiOrder order = news.read(json);
             if (order != null) {
-                news.listed(order);
+                news.learn(order);
             }
         });
     }
@@ -77,14 +77,14 @@ final class OrderQueries {
             } else if (order == null) {
                 unclear(child, VenueReport.Trouble.NONE);
             } else if (order.filled() <= afterSize) {
-                router.report(news.found(order, reads.nowMicros(), queryId, asOfMicros));
+                answer(order, queryId, asOfMicros, List.of());
             } else {
                 readFills(
                         order,
                         "",
                         new ArrayList<>(),
                         failed,
-                        fills -> answer(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills));
+                        fills -> answer(order, queryId, asOfMicros, fills));
             }
         });
     }
@@ -115,7 +115,11 @@ final class OrderQueries {
                 });
     }
 
-    private void answer(VenueReport.Found state, List<Execution> fills) {
+    private void answer(KalshiOrder order, long queryId, long asOfMicros, List<Execution> fills) {
+        news.onceExplained(List.of(order), () -> report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills));
+    }
+
+    private void report(VenueReport.Found state, List<Execution> fills) {
         for (int from = 0; from == 0 || from < fills.size(); from += FILLS_PER_REPORT) {
             router.report(
                     state.with(state.filled(), fills.subList(from, Math.min(fills.size(), from + FILLS_PER_REPORT))));

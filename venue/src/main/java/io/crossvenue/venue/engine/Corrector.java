@@ -101,7 +101,7 @@ final class Corrector {
             String venue = context.config().name();
             long now = context.clock().now();
             Reply.Trade trade = Objects.requireNonNullElse(repriced, fill)
-                    .asTrade(venue)
+                    .asTrade(context.config())
                     .corrected(new Reply.Correction(venue + "-c" + (log.size() + 1), bust, now));
             context.host().count(bust ? Fault.BUST : Fault.PRICE_CORRECTION);
             log.add(child.session(), new CorrectionLog.Entry(child.id(), trade, now));

@@ -82,7 +82,7 @@ public final class Engine {
         ChildHistory history = history(childId);
         List<Reply.Trade> trades = new ArrayList<>();
         for (VenueFill fill : history == null ? List.<VenueFill>of() : history.fillsAsOf(Long.MAX_VALUE)) {
-            Reply.Trade trade = fill.asTrade(context.config().name());
+            Reply.Trade trade = fill.asTrade(context.config());
             trades.add(trade);
             CorrectionLog.Entry correction = corrector.log().ofFill(trade.execId());
             if (correction != null) {
@@ -345,7 +345,7 @@ public final class Engine {
             account.hold(child, feeToCover(child));
         }
         EngineReport report = report(
-                child, child.history().state(), fill.asTrade(context.config().name()), Reason.NONE);
+                child, child.history().state(), fill.asTrade(context.config()), Reason.NONE);
         if (maker) {
             unasked.accept(child, report);
         } else {

@@ -134,7 +134,7 @@ public final class StatusStore {
     /** The fills, and then their corrections. */
     private List<Reply.Trade> trades(List<VenueFill> fills, long asOf) {
         List<Reply.Trade> trades = new ArrayList<>();
-        fills.forEach(fill -> trades.add(fill.asTrade(context.config().name())));
+        fills.forEach(fill -> trades.add(fill.asTrade(context.config())));
         for (int i = 0; i < fills.size(); i++) {
             CorrectionLog.Entry entry =
                     engine.corrections().ofFill(trades.get(i).execId());

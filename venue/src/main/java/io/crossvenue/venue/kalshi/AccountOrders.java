@@ -42,7 +42,6 @@ public final class AccountOrders implements RecordReplay.Witness {
         USER,
         MARKET,
         ORDER,
-        FILL,
         GROUP;
 
         String of(long number) {

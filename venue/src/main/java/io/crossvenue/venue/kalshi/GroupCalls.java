@@ -1,5 +1,7 @@
 package io.crossvenue.venue.kalshi;
 
+import java.util.HashMap;
+import io.crossvenue.venue.record.Recorder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -20,10 +22,13 @@ final class GroupCalls {
     private final Context context;
     private final Engine engine;
     private final AccountOrders orders;
+    private final Recorder recorder;
+    private final Map<String, Long> limitById = new HashMap<>();
     private final Map<String, Integer> exchangeById = new LinkedHashMap<>();
     private final Set<String> triggered = new HashSet<>();
 
-    GroupCalls(Context context, Engine engine, AccountOrders orders) {
+    GroupCalls(Context context, Engine engine, AccountOrders orders, Recorder recorder) {
+        this.recorder = recorder;
         this.context = context;
         this.engine = engine;
         this.orders = orders;
@@ -45,6 +50,8 @@ final class GroupCalls {
         }
         String id = AccountOrders.Ids.GROUP.of(context.clock().seal());
         exchangeById.put(id, exchange);
+        limitById.put(id, 100 * call.body.path("contracts_limit").asLong());
+        recorder.group("groupMade", id);
         call.answer(
                 201,
                 KalshiJson.object()
@@ -59,10 +66,12 @@ final class GroupCalls {
         }
         if (delete) {
             exchangeById.remove(id);
+            limitById.remove(id);
             triggered.remove(id);
         } else {
             triggered.add(id);
         }
+        recorder.group(delete ? "groupDeleted" : "groupTriggered", id);
         engine.cancelAll(child -> orders.of(child).group().equals(id), Reply.Reason.NONE);
         call.answer(200, KalshiJson.object());
     }
@@ -72,6 +81,7 @@ final class GroupCalls {
         ArrayNode groups = json.putArray("order_groups");
         exchangeById.forEach((id, exchange) -> groups.addObject()
                 .put("id", id)
+                .put("contracts_limit_fp", KalshiJson.sizeText(limitById.getOrDefault(id, 0L)))
                 .put("is_auto_cancel_enabled", triggered.contains(id))
                 .put("exchange_index", exchange));
         return json;

@@ -61,9 +61,9 @@ public final class KalshiPort implements OrderPort {
         door = new EngineDoor(context, engine);
         limits = new MessageLimits(context);
         faults = new ReplyFaults(context, recorder);
-        groups = new GroupCalls(context, engine, orders);
+        groups = new GroupCalls(context, engine, orders, recorder);
         writes = new OrderWrites(context, engine, recorder, feed.books(), this);
-        portfolio = new PortfolioReads(orders);
+        portfolio = new PortfolioReads(orders, context.config());
         markets = new MarketReads(context, feed);
     }
 
@@ -157,7 +157,7 @@ public final class KalshiPort implements OrderPort {
                 .<JsonNode>map(report -> OrderJsonWriter.streamed(
                         order,
                         lastFill(order.child(), report.filled()),
-                        account.netYes(order.child().contract())))
+                        account.netYes(order.child().contract()), context.config()))
                 .toList();
         JsonNode state = OrderJsonWriter.streamed(order, context.clock().now(), last.reason());
         Runnable send = () -> new DelayLine(context.loop(), false)

@@ -1,5 +1,6 @@
 package io.crossvenue.venue.kalshi;
 
+import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.child.ChildHistory;
@@ -57,17 +58,17 @@ final class OrderJsonWriter {
         };
     }
 
-    static ObjectNode read(AccountOrders.Traded trade) {
+    static ObjectNode read(AccountOrders.Traded trade, VenueConfig venue) {
         VenueFill fill = trade.fill();
-        return fill(trade.order(), fill)
-                .put("fill_id", Ids.FILL.of(fill.number()))
+        return fill(trade.order(), fill, venue)
+                .put("fill_id", fill.execId(venue))
                 .put("ticker", trade.order().child().order().symbol())
                 .put("no_price_dollars", KalshiJson.priceText(Books.DOLLAR - fill.price()))
                 .put("created_time", KalshiJson.timeText(fill.atMicros()));
     }
 
-    static ObjectNode streamed(Placed order, VenueFill fill, long position) {
-        return fill(order, fill)
+    static ObjectNode streamed(Placed order, VenueFill fill, long position, VenueConfig venue) {
+        return fill(order, fill, venue)
                 .put("client_order_id", order.clientId())
                 .put("ts_ms", fill.atMicros() / 1_000)
                 .put("post_position_fp", KalshiJson.sizeText(position))
@@ -122,9 +123,9 @@ final class OrderJsonWriter {
                 : fills.get(fills.size() - 1).atMicros();
     }
 
-    private static ObjectNode fill(Placed order, VenueFill fill) {
+    private static ObjectNode fill(Placed order, VenueFill fill, VenueConfig venue) {
         return sided(order)
-                .put("trade_id", Ids.FILL.of(fill.number()))
+                .put("trade_id", fill.execId(venue))
                 .put("market_ticker", order.child().order().symbol())
                 .put("is_taker", !fill.maker())
                 .put("ts", fill.atMicros() / 1_000_000)

@@ -1,5 +1,6 @@
 package io.crossvenue.venue.kalshi;
 
+import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -18,8 +19,10 @@ final class PortfolioReads {
     private static final long OVERTAKING_MICROS = 60_000_000;
 
     private final AccountOrders orders;
+    private final VenueConfig venue;
 
-    PortfolioReads(AccountOrders orders) {
+    PortfolioReads(AccountOrders orders, VenueConfig venue) {
+        this.venue = venue;
         this.orders = orders;
     }
 
@@ -69,7 +72,7 @@ final class PortfolioReads {
                 trade -> trade.fill().atMicros() <= asOf
                                 && call.allows(
                                         "ticker", trade.order().child().order().symbol())
-                        ? OrderJsonWriter.read(trade)
+                        ? OrderJsonWriter.read(trade, venue)
                         : null);
     }
 

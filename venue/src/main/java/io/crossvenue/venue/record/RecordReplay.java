@@ -188,7 +188,7 @@ public final class RecordReplay {
         VenueFill corrected = fillIn(line, line.required("tradedAt").asLong());
         rebook(line, corrected);
         Reply.Trade trade = corrected
-                .asTrade(context.config().name())
+                .asTrade(context.config())
                 .corrected(new Reply.Correction(
                         text(line, "correctionId"), text(line, "event").equals("bust"), atMicros));
         corrections.add(text(line, "session"), new CorrectionLog.Entry(text(line, "id"), trade, atMicros));

@@ -1,5 +1,6 @@
 package io.crossvenue.venue.record;
 
+import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.crossvenue.platform.Disk;
@@ -36,7 +37,7 @@ public final class Recorder {
     private static final JsonFactory JSON = new JsonFactory().setRootValueSeparator("");
 
     private final Loop loop;
-    private final String venue;
+    private final VenueConfig venue;
     private final Disk.File file;
     private final ByteArrayOutputStream unwritten = new ByteArrayOutputStream();
     private final JsonGenerator json;
@@ -49,7 +50,7 @@ public final class Recorder {
     private boolean closed;
 
     /** Appends to the file, which must end with a whole line. */
-    public Recorder(Loop loop, String venue, Disk.File file) {
+    public Recorder(Loop loop, VenueConfig venue, Disk.File file) {
         this.loop = loop;
         this.venue = venue;
         this.file = file;
@@ -65,6 +66,11 @@ public final class Recorder {
         line("start", () -> json.writeNumberField("version", RecordFormat.VERSION));
     }
 
+    /** Something has happened to one of Kalshi's order groups. */
+    public void group(String event, String id) {
+        line(event, () -> json.writeStringField("group", id));
+    }
+
     /** What the venue guarantees, and whether it is in trouble. */
     public void state(InForce inForce) {
         VenueSettings settings = inForce.settings();
@@ -73,6 +79,9 @@ public final class Recorder {
             json.writeStringField("expiry", RecordFormat.of(settings.expiry()));
             if (settings.protocol() == VenueSettings.Protocol.KALSHI) {
                 json.writeBooleanField("forgetsRejects", true);
+            }
+            if (settings.sizeStep().compareTo(BigDecimal.ONE) < 0) {
+                json.writeBooleanField("fractional", true);
             }
             Latency latency = settings.latencyMs();
             writeMicros("feedLagMicros", latency.median() + settings.feedLagMs() + settings.feedEveryMs());

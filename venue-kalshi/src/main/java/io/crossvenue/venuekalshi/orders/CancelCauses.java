@@ -1,0 +1,101 @@
+package io.crossvenue.venuekalshi.orders;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.crossvenue.core.Time;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.venuekalshi.link.RestPool;
+import io.crossvenue.venuekalshi.markets.KalshiMarket;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Looks for the cause of a cancel that Kalshi does not explain, before the router hears of it. Another session may have
+ * triggered the order's group, or its market may have closed. The router takes any other for a person's, and may stop the desk.
+ */
+final class CancelCauses {
+    private static final long READ_AGAIN_NS = 300 * Time.MILLIS;
+    private static final int TICKERS_PER_READ = 100;
+    private static final int CLOSED_KEPT = 10_000;
+
+    /** Any further report is dropped, and the router finds it in a list. */
+    private static final int WAITING_MAX = 10_000;
+
+    private final Loop loop;
+    private final AccountReads reads;
+    private final OrderGroups groups;
+    private final Set<Doubt> waiting = new LinkedHashSet<>();
+    private final Set<String> closed = new LinkedHashSet<>();
+    private long lastRead;
+    private boolean reading;
+
+    private static final class Doubt {
+        final Set<String> unreadTickers;
+        final Runnable then;
+
+        Doubt(List<String> tickers, Runnable then) {
+            unreadTickers = new LinkedHashSet<>(tickers);
+            this.then = then;
+        }
+    }
+
+    CancelCauses(Loop loop, AccountReads reads, OrderGroups groups) {
+        this.loop = loop;
+        this.reads = reads;
+        this.groups = groups;
+    }
+
+    boolean hasClosed(String ticker) {
+        return closed.contains(ticker);
+    }
+
+    /** Runs the task once the groups and these markets have been read anew, or at once if there are no markets. */
+    void lookUp(List<String> tickers, Runnable then) {
+        if (tickers.isEmpty()) {
+            then.run();
+        } else if (waiting.size() < WAITING_MAX) {
+            waiting.add(new Doubt(tickers, then));
+            if (!reading) {
+                read();
+            }
+        }
+    }
+
+    private void read() {
+        reading = !waiting.isEmpty() && !reads.pool.isClosed();
+        long read = ++lastRead;
+        if (!reading) {
+            return;
+        }
+        List<Doubt> asked = List.copyOf(waiting);
+        List<String> tickers = asked.stream()
+                .flatMap(doubt -> doubt.unreadTickers.stream())
+                .distinct()
+                .limit(TICKERS_PER_READ)
+                .toList();
+        String uri = RestPool.uri("/markets", "tickers", String.join(",", tickers), "limit", TICKERS_PER_READ);
+        Loop.Timer again = loop.schedule(READ_AGAIN_NS, this::read);
+        groups.read(() -> reads.get(uri, "markets", failure -> {}, body -> {
+            body.path("markets").forEach(this::learn);
+            for (Doubt doubt : asked) {
+                doubt.unreadTickers.removeAll(tickers);
+                if (doubt.unreadTickers.isEmpty() && waiting.remove(doubt)) {
+                    doubt.then.run();
+                }
+            }
+            if (read == lastRead) {
+                again.cancel();
+                read();
+            }
+        }));
+    }
+
+    /** A market can open again. */
+    private void learn(JsonNode json) {
+        KalshiMarket market = KalshiMarket.of(json);
+        closed.remove(market.ticker());
+        if (market.hasClosed() && closed.add(market.ticker()) && closed.size() > CLOSED_KEPT) {
+            closed.remove(closed.iterator().next());
+        }
+    }
+}
