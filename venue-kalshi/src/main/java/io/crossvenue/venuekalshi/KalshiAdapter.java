@@ -1,6 +1,5 @@
 package io.crossvenue.venuekalshi;
 
-import io.crossvenue.venuekalshi.markets.RecentFees;
 import io.crossvenue.adapter.FeedSession;
 import io.crossvenue.adapter.MarketList;
 import io.crossvenue.adapter.OrderSession;
@@ -16,6 +15,7 @@ import io.crossvenue.venuekalshi.link.KalshiAccount;
 import io.crossvenue.venuekalshi.markets.ExchangeShards;
 import io.crossvenue.venuekalshi.markets.KalshiFeed;
 import io.crossvenue.venuekalshi.markets.MarketPages;
+import io.crossvenue.venuekalshi.markets.RecentFees;
 import io.crossvenue.venuekalshi.orders.KalshiOrderSession;
 import io.crossvenue.venuekalshi.wire.SigningKey;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package io.crossvenue.virtual;
 
-import java.nio.charset.StandardCharsets;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;

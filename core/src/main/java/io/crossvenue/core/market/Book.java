@@ -117,6 +117,10 @@ public final class Book {
         return (shownTick % set.tick() == 0 ? set : set.withTick(gcd(set.tick(), shownTick))).under(published);
     }
 
+    public boolean hasPublishedTick() {
+        return published.tick() != 0;
+    }
+
     public Listing listing() {
         return listing;
     }

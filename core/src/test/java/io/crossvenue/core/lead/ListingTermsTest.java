@@ -99,6 +99,18 @@ class ListingTermsTest {
     }
 
     @Test
+    void aTickThatTheVenueHasPublishedIsNotBlamedForAReject() {
+        publishOnA(new ListingTerms(10, 0, null));
+        shard.submit(on("A", terms(BUY, 3, 5_050, GTC)));
+
+        tell(shard.a, shard.a.child(), REJECTED, "invalid");
+        shard.waitMillis(1_000);
+        shard.submit(on("A", terms(BUY, 100, 5_050, GTC)));
+
+        assertThat(shard.a.orders).extracting(VenueOrder::price).containsExactly(5_050, 5_050);
+    }
+
+    @Test
     void aPublishedFeeThatIsHigherPullsAChildThatItCouldPushPastItsLimit() {
         shard.restOnA();
 

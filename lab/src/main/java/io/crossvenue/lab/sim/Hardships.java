@@ -34,7 +34,8 @@ final class Hardships {
     }
 
     /** In place of the fee that a seed draws for a listing elsewhere, which Kalshi's protocol cannot state. */
-    static final String KALSHI_LISTING_FEE = "{taker: {quadratic: '0.14'}, maker: {quadratic: '0.035'}, roundTo: '0.0001', rounding: cash}";
+    static final String KALSHI_LISTING_FEE =
+            "{taker: {quadratic: '0.14'}, maker: {quadratic: '0.035'}, roundTo: '0.0001', rounding: cash}";
 
     private final Scenario base;
     private final RandomGenerator random;

@@ -157,7 +157,12 @@ public final class SetupGenerator {
         perhaps(0.2, key + "listings.C0.minSize", pick(5, 50, 500));
         perhaps(0.2, key + "listings.C0.tick", "'0.001'");
         boolean kalshi = Objects.requireNonNull(base.venues().get(name)).protocol() == VenueSettings.Protocol.KALSHI;
-        perhaps(0.2, key + "listings.C0.fee", kalshi ? Hardships.KALSHI_LISTING_FEE : "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
+        perhaps(
+                0.2,
+                key + "listings.C0.fee",
+                kalshi
+                        ? Hardships.KALSHI_LISTING_FEE
+                        : "{taker: {quadratic: '0.1'}, maker: {flat: '0.01'}, roundTo: '0.01'}");
     }
 
     private Conditions conditions() {

@@ -26,7 +26,9 @@ class EndCheckTest {
                                 .done(23, "elm", "L-1", "cancelled")
                                 .venue(50, "elm", "query", "L-1", ""))),
                 named("for a reject that its venue remembers", paused(rejectedOnElm(false, 1_000))),
-                named("for a clear reject that no fault kept from it", paused(rejectedOnElm(true, 1_000).simulated())),
+                named(
+                        "for a clear reject that no fault kept from it",
+                        paused(rejectedOnElm(true, 1_000).simulated())),
                 named("for a query that only crossed a reject", paused(rejectedOnElm(true, 23))),
                 named("and not even paused", lostOn("elm").report(1_100, "L", "working", 0)));
     }
@@ -132,7 +134,12 @@ class EndCheckTest {
     }
 
     private static RunRecords rejectedOnElm(boolean forgets, long askedMs) {
-        return ioc().venue(1, "elm", "state", "", "'finality':'none','expiry':'none','roundTripMicros':2000,'forgetsRejects':" + forgets)
+        return ioc().venue(
+                        1,
+                        "elm",
+                        "state",
+                        "",
+                        "'finality':'none','expiry':'none','roundTripMicros':2000,'forgetsRejects':" + forgets)
                 .child(22, "elm", "L-1", 5)
                 .done(23, "elm", "L-1", "rejected")
                 .venue(askedMs, "elm", "query", "L-1", "");

@@ -1,10 +1,10 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.Stop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +103,7 @@ class KalshiFaultsTest {
     }
 
     private List<Kill> kills(Routers.Node node) {
-        return routers.result(node.send(front -> CompletableFuture.completedFuture(front.desk().kills())));
+        return routers.result(node.send(
+                front -> CompletableFuture.completedFuture(front.desk().kills())));
     }
 }

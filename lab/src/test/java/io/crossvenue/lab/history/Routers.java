@@ -1,15 +1,11 @@
 package io.crossvenue.lab.history;
 
-import io.crossvenue.config.VenueEntry;
-import io.crossvenue.lab.scenario.PublishedTerms;
-import io.crossvenue.venue.kalshi.DeskKey;
-import io.crossvenue.venuekalshi.KalshiAdapter;
-import io.crossvenue.venuekalshi.wire.SigningKey;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
+import io.crossvenue.config.VenueEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -34,6 +30,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
+import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Disk;
@@ -59,7 +56,10 @@ import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
+import io.crossvenue.venue.kalshi.DeskKey;
 import io.crossvenue.venuefix.FixAdapter;
+import io.crossvenue.venuekalshi.KalshiAdapter;
+import io.crossvenue.venuekalshi.wire.SigningKey;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
@@ -292,7 +292,22 @@ final class Routers {
     }
 
     private static VenueConfig configOf(String name, int contracts, VenueSettings terms) {
-        return new VenueConfig(name, 1, 0, new Address(name, 1), new Address(name, 2), null, null, Path.of("/r"), contracts, null, 1, 0, null, terms, null);
+        return new VenueConfig(
+                name,
+                1,
+                0,
+                new Address(name, 1),
+                new Address(name, 2),
+                null,
+                null,
+                Path.of("/r"),
+                contracts,
+                null,
+                1,
+                0,
+                null,
+                terms,
+                null);
     }
 
     /** Alder's record so far. */
@@ -454,7 +469,12 @@ final class Routers {
             VenueAdapter adapter,
             String... venues) {
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
-        return forgetful(id, archive, shards, count, Stream.of(venues)
+        return forgetful(
+                id,
+                archive,
+                shards,
+                count,
+                Stream.of(venues)
                         .map(name -> new RouterSettings.VenueEndpoint(
                                 new VenueTerms(name, finality, 100, 100_000, 0, free),
                                 adapter,

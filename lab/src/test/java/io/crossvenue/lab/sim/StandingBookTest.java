@@ -1,25 +1,25 @@
 package io.crossvenue.lab.sim;
 
-import java.util.Map;
-import java.util.HashMap;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.crossvenue.core.order.OrderIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.ScenarioFile;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StandingBookTest {
     private static final String STANDING = "standing={orders: 300, skew: 1, reach: ['-0.2', '-0.1'], lifeSec: 10}";
@@ -82,12 +82,17 @@ class StandingBookTest {
         Map<String, Long> toldAt = new HashMap<>();
         lines("report").stream()
                 .filter(line -> line.get("status").asText().equals("filled"))
-                .forEach(line -> toldAt.putIfAbsent(line.get("orderId").asText(), line.get("t").asLong()));
+                .forEach(line -> toldAt.putIfAbsent(
+                        line.get("orderId").asText(), line.get("t").asLong()));
         Map<String, Long> lastFillAt = new HashMap<>();
-        lines("venues/alder.jsonl", "fill").forEach(fill -> lastFillAt.put(OrderIds.parentOf(fill.get("id").asText()), fill.get("t").asLong()));
+        lines("venues/alder.jsonl", "fill")
+                .forEach(fill -> lastFillAt.put(
+                        OrderIds.parentOf(fill.get("id").asText()),
+                        fill.get("t").asLong()));
         assertThat(toldAt)
                 .hasSizeGreaterThan(50)
-                .allSatisfy((order, at) -> assertThat(at - lastFillAt.get(order)).as(order).isLessThan(3_000_000));
+                .allSatisfy((order, at) ->
+                        assertThat(at - lastFillAt.get(order)).as(order).isLessThan(3_000_000));
         assertThat(report.violations()).isEmpty();
     }
 
@@ -146,8 +151,7 @@ class StandingBookTest {
     private List<JsonNode> lines(String file, String event) throws IOException {
         return new ObjectMapper()
                         .readerFor(JsonNode.class)
-                        .<JsonNode>readValues(
-                                folder.resolve(file).toFile())
+                        .<JsonNode>readValues(folder.resolve(file).toFile())
                         .readAll()
                         .stream()
                         .filter(line -> line.get("event").asText().equals(event))

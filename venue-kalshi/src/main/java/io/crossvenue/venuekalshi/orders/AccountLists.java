@@ -2,14 +2,12 @@ package io.crossvenue.venuekalshi.orders;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.adapter.OrderSession;
-import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.StatusPage;
 import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
@@ -150,7 +148,14 @@ final class AccountLists {
         }
 
         void send(String nextCursor) {
-            news.onceExplained(listed.values(), () -> router.statusPage(new StatusPage(requestId, reads.nowMicros(), asOfMicros, listed.values().stream().map(news::listed).toList(), nextCursor)));
+            news.onceExplained(
+                    listed.values(),
+                    () -> router.statusPage(new StatusPage(
+                            requestId,
+                            reads.nowMicros(),
+                            asOfMicros,
+                            listed.values().stream().map(news::listed).toList(),
+                            nextCursor)));
         }
     }
 }

@@ -231,7 +231,7 @@ public final class KalshiOrderSession implements OrderSession {
     private void poll() {
         if (!writes.isClosed()) {
             reads.askAsOf(failure -> {}, asOfMicros -> {});
-            // Kalshi states only what is available, for all its exchange shards together. 
+            // Kalshi states only what is available, for all its exchange shards together.
             // This read has a budget of its own.
             reads.get("/portfolio/balance", "balance_dollars", failure -> {}, body -> {
                 long micros = KalshiJson.money(body, "balance_dollars");

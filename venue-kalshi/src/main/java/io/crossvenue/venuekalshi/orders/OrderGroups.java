@@ -1,11 +1,11 @@
 package io.crossvenue.venuekalshi.orders;
 
-import io.crossvenue.venuekalshi.link.RestAnswer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import io.netty.handler.codec.http.HttpMethod;
@@ -211,7 +211,10 @@ final class OrderGroups {
     }
 
     private @Nullable Group inUse(String groupId) {
-        return current.values().stream().filter(group -> group.id.equals(groupId)).findAny().orElse(null);
+        return current.values().stream()
+                .filter(group -> group.id.equals(groupId))
+                .findAny()
+                .orElse(null);
     }
 
     private void create(Kind kind, Runnable then) {

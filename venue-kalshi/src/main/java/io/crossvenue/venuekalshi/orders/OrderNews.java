@@ -1,11 +1,11 @@
 package io.crossvenue.venuekalshi.orders;
 
-import java.util.Collection;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.venue.ListedChild;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +60,8 @@ final class OrderNews {
     }
 
     private String reason(KalshiOrder order, KnownChildren.Known child) {
-        if (order.reason().equals(VenueReport.Found.UNEXPLAINED) && (child.cancelSent || groups.wasTriggered(order.group()))) {
+        if (order.reason().equals(VenueReport.Found.UNEXPLAINED)
+                && (child.cancelSent || groups.wasTriggered(order.group()))) {
             return child.cancelSent ? VenueReport.Found.REQUESTED : OrderRefusals.FENCED;
         }
         return order.reason();

@@ -79,12 +79,7 @@ final class OrderQueries {
             } else if (order.filled() <= afterSize) {
                 answer(order, queryId, asOfMicros, List.of());
             } else {
-                readFills(
-                        order,
-                        "",
-                        new ArrayList<>(),
-                        failed,
-                        fills -> answer(order, queryId, asOfMicros, fills));
+                readFills(order, "", new ArrayList<>(), failed, fills -> answer(order, queryId, asOfMicros, fills));
             }
         });
     }
@@ -116,7 +111,8 @@ final class OrderQueries {
     }
 
     private void answer(KalshiOrder order, long queryId, long asOfMicros, List<Execution> fills) {
-        news.onceExplained(List.of(order), () -> report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills));
+        news.onceExplained(
+                List.of(order), () -> report(news.found(order, reads.nowMicros(), queryId, asOfMicros), fills));
     }
 
     private void report(VenueReport.Found state, List<Execution> fills) {

@@ -344,8 +344,7 @@ public final class Engine {
         } else if (maker) {
             account.hold(child, feeToCover(child));
         }
-        EngineReport report = report(
-                child, child.history().state(), fill.asTrade(context.config()), Reason.NONE);
+        EngineReport report = report(child, child.history().state(), fill.asTrade(context.config()), Reason.NONE);
         if (maker) {
             unasked.accept(child, report);
         } else {

@@ -1,14 +1,14 @@
 package io.crossvenue.venue.kalshi;
 
-import java.util.HashMap;
-import io.crossvenue.venue.record.Recorder;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.engine.Engine;
+import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;

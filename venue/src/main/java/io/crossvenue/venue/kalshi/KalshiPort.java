@@ -157,7 +157,8 @@ public final class KalshiPort implements OrderPort {
                 .<JsonNode>map(report -> OrderJsonWriter.streamed(
                         order,
                         lastFill(order.child(), report.filled()),
-                        account.netYes(order.child().contract()), context.config()))
+                        account.netYes(order.child().contract()),
+                        context.config()))
                 .toList();
         JsonNode state = OrderJsonWriter.streamed(order, context.clock().now(), last.reason());
         Runnable send = () -> new DelayLine(context.loop(), false)

@@ -1,10 +1,10 @@
 package io.crossvenue.venue.kalshi;
 
-import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.venue.book.Books;
 import io.crossvenue.venue.child.ChildHistory;
 import io.crossvenue.venue.child.VenueFill;
+import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.kalshi.AccountOrders.Ids;
 import io.crossvenue.venue.kalshi.AccountOrders.Placed;
 import io.crossvenue.venuefix.orders.Reply;

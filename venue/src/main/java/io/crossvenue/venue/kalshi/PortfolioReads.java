@@ -1,9 +1,9 @@
 package io.crossvenue.venue.kalshi;
 
-import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.kalshi.AccountOrders.Placed;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package io.crossvenue.venue.record;
 
-import io.crossvenue.venue.config.VenueConfig;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.crossvenue.platform.Disk;
@@ -8,6 +7,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.child.VenueFill;
 import io.crossvenue.venue.config.Latency;
+import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.runtime.InForce;

@@ -11,8 +11,8 @@ import java.util.Map;
 
 /**
  * What a leader has learned of listings' terms from children that were rejected as invalid. A reject does not say what
- * was wrong, so a price that is not in whole cents is blamed first, and otherwise the size. A lesson ends when the
- * listing's stated terms change, or after a while, since it is a guess.
+ * was wrong, so a price that is not in whole cents is blamed first, unless the venue has published its tick. Otherwise the size is.
+ * A lesson ends when the listing's stated terms change, or after a while, since it is a guess.
  */
 final class RefusedTerms {
     private static final int CENT = Dollars.ONE / 100;
@@ -47,7 +47,7 @@ final class RefusedTerms {
         if (refused.size() < minSize || refused.tick() != rules.tick()) {
             return "";
         }
-        boolean offCent = refused.price() % CENT != 0;
+        boolean offCent = refused.price() % CENT != 0 && !book.hasPublishedTick();
         long least = refused.size() + rules.sizeStep();
         lessons.put(
                 book,
