@@ -27,7 +27,7 @@ class KalshiFaultsTest {
 
         for (int i = 0; i < 200; i++) {
             OrderKey key = Routers.key("o" + i);
-            routers.send(front -> front.submit(key, Routers.buy(10)));
+            var unused = routers.send(front -> front.submit(key, Routers.buy(10)));
             routers.runFor(30);
         }
         assertThat(routers.childrenAtVenue()).isZero();
