@@ -44,3 +44,16 @@ The final code still holds other news for 3 ms. If the needed follower stalls, o
 - A fixed gap also delayed a lone order's news on an idle desk. The first hundred messages after a quiet time now leave at once.
 - With a snapshot every 20 entries, a gathering follower's streams stopped for 100 ms, since the leader keeps only a tenth of those entries. Gathering is now bounded in entries too.
 - A trader's next order now shares an entry with the end of its last, and a busy front held back nothing from such a batch. It sent twice the messages, until it learned to hold the new orders alone.
+
+## Beside 0.4.0
+`aeafb090` has much other new work too, such as positions and the audit trail. Each cell is one audited run on eleven cores, while other work kept the machine's load between 30 and 80. **They show no saving of CPU in the whole router.**
+
+| | 0.4.0 | `aeafb090` |
+|---|--:|--:|
+| `desk-peak` without its burst: routers' µs a parent; the shards'; the logs' | 4,790; 2,219; 701 | 4,752; 2,045; 544 |
+| Its p50 / p99 to a venue, and p99 to done, ms | 1.8 / 24, 121 | 2.3 / 8.6, 82 |
+| `order-path`, 6,000 a second: routers' µs a parent; the shards' | 830; 346 | 952; 432 |
+| Its p50 / p99 to done, ms | 31 / 152 | 20 / 109 |
+| `failover`: ms without an acknowledgement; without a child | 245; 268 | 292; 409 |
+
+On such a machine a commit outlasts the cycle, so a leader always awaits one and never rests, where it used to nap. That may be why the shards cost more at 6,000. A short rest during commits is the next thing to try.
