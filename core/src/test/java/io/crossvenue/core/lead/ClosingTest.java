@@ -105,6 +105,21 @@ class ClosingTest {
     }
 
     @Test
+    void aRestingCloseReturnsIfTheTakerThatItMadeWayForMisses() {
+        long close = restingCloseOf60();
+        shard.submit(onlyOnA(sell(60, 3_000, TimeInForce.IOC, false)));
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(5);
+
+        shard.a.shows(true, 4_000, 0);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(300);
+
+        assertThat(sizesOut(close)).containsExactly(60_00L);
+    }
+
+    @Test
     void anOrdinaryOrderGoesElsewhereIfTheClosesCancelIsNotAnswered() {
         restingCloseOf60();
         shard.b.shows(true, 3_500, 500);

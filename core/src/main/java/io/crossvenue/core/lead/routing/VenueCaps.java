@@ -93,9 +93,24 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
                 : order.free();
     }
 
-    /** Whether it is a reduce-only order that has closed all that it can. */
+    /** Whether it is a reduce-only order that has closed all that it can. A standing one waits to see whether other orders' takers fill. */
     boolean closedAll(Order order) {
-        return order.terms().options().reduceOnly() && order.unsettledChildren().isEmpty() && routable(order) == 0;
+        return order.terms().options().reduceOnly()
+                && order.unsettledChildren().isEmpty()
+                && routable(order) == 0
+                && (order.terms().immediate() || !takerIsOut(order));
+    }
+
+    private boolean takerIsOut(Order close) {
+        return proposals
+                .ledger()
+                .orders()
+                .indexesOf(close.key().trader())
+                .openIn(close.key().contract())
+                .stream()
+                .filter(other -> other.terms().yesSide() == close.terms().yesSide())
+                .flatMap(other -> other.unsettledChildren().stream())
+                .anyMatch(child -> !child.intent().resting());
     }
 
     private boolean capped(Taker taker, Book book) {
