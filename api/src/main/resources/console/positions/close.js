@@ -1,4 +1,4 @@
-import { deliver, ENTER_WITHIN_MS, newId } from "../net/api.js";
+import { deliver, ENTER_WITHIN_MS, get, newId } from "../net/api.js";
 import { routers } from "../net/routers.js";
 import { ask, field } from "../ui/dialog.js";
 import { tag } from "../ui/dom.js";
@@ -10,8 +10,9 @@ import { venueParts } from "./columns.js";
  * second order can only close what the first has left.
  * @param {import("./columns.js").Position} position
  * @param {() => void} onSent
+ * @param {string} [trader] whose it is, if an operator closes it
  */
-export function askToClose(position, onSent) {
+export function askToClose(position, onSent, trader) {
   const { contract, byVenue, mark } = position;
   const held = (/** @type {number} */ sign) => Object.values(byVenue).reduce((sum, size) => sum + Math.max(0, sign * size), 0);
   const legs = [
@@ -19,7 +20,7 @@ export function askToClose(position, onSent) {
     { side: "buy", size: Math.ceil(held(-1)), worst: "Highest" },
   ].filter(({ size }) => size > 0);
   ask({
-    title: `Close your position in ${contract}?`,
+    title: `Close ${trader ? `${trader}'s` : "your"} position in ${contract}?`,
     content: [
       tag("p", venueParts(position)),
       ...legs.map(({ side, size, worst }) =>
@@ -33,9 +34,24 @@ export function askToClose(position, onSent) {
         const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
         const limit = String(fields.get(side)).trim();
         const order = { clientOrderId: newId(), contract, side, size, limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-        await deliver("POST", "/v1/orders", order, { onRepeat });
+        await deliver("POST", trader ? `/v1/admin/traders/${encodeURIComponent(trader)}/orders` : "/v1/orders", order, { onRepeat });
       }
       onSent();
+    },
+  });
+}
+
+/** Asks an operator whose position to close, and then for the price. @param {() => void} onSent */
+export function askToCloseForTrader(onSent) {
+  ask({
+    title: "Close a trader's position",
+    content: [field("Trader", { name: "trader", required: true }), field("Contract", { name: "contract", required: true })],
+    verb: "Show position",
+    action: async (fields) => {
+      const [trader, contract] = [String(fields.get("trader")), String(fields.get("contract"))];
+      const [position] = (await get("/v1/admin/positions", { trader, contract })).positions;
+      if (!Object.values(position?.byVenue ?? {}).some(Boolean)) throw new Error(`${trader} holds none of ${contract} on any venue.`);
+      askToClose(position, onSent, trader);
     },
   });
 }

@@ -5,7 +5,9 @@ import { capitalised, count, money, NONE, time } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
+import { askToCloseForTrader } from "./close.js";
 import { moneyOrNone, PROFIT, signed } from "./columns.js";
+import { askForStatement } from "./statement.js";
 
 /** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null}>[]} */
 const BALANCES = [
@@ -35,6 +37,8 @@ export function startDeskPositions() {
       redraw(byId("exposure-body"), table(columns, positions, "The desk has no positions."));
     },
   });
+  byId("close-for").addEventListener("click", () => askToCloseForTrader(() => exposure.refresh()));
+  byId("statement").addEventListener("click", askForStatement);
   byId("exposure-by").addEventListener("change", () => exposure.restart());
   exposure.restart();
   new Poll({

@@ -1,4 +1,4 @@
-import { attempt } from "../net/api.js";
+import { download } from "../net/download.js";
 import { byId, element, fill, formById, inputById, oncePerFrame, say } from "../ui/dom.js";
 import { count, counted, isToday, money, NONE, price, time } from "../ui/format.js";
 import { always, focusKeys } from "../ui/keyboard.js";
@@ -137,10 +137,6 @@ function onClick(id, action) {
   });
 }
 
-/** Saves the router's own CSV, which is safe to open in a spreadsheet. A plain link could not carry the key. */
-async function exportFills() {
-  const { body } = await attempt("GET", "/v1/fills", { download: true });
-  const href = URL.createObjectURL(body);
-  element("a", { href, download: `fills-${new Date().toISOString().slice(0, 10)}.csv` }).click();
-  URL.revokeObjectURL(href);
+function exportFills() {
+  return download("/v1/fills", `fills-${new Date().toISOString().slice(0, 10)}.csv`);
 }

@@ -7,8 +7,11 @@ import static org.openqa.selenium.Keys.TAB;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.labcli.TestCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -90,5 +93,14 @@ abstract class ConsoleFixture {
 
     String url(int router) {
         return cluster.info().routers().get(router).http();
+    }
+
+    List<String> downloaded() throws IOException {
+        try (Stream<Path> files = Files.list(downloads)) {
+            Path csv = files.filter(file -> file.toString().endsWith(".csv"))
+                    .findAny()
+                    .orElse(null);
+            return csv == null ? List.of() : Files.readAllLines(csv);
+        }
     }
 }

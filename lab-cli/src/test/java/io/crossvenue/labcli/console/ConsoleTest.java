@@ -7,12 +7,8 @@ import static org.openqa.selenium.Keys.ESCAPE;
 import static org.openqa.selenium.Keys.TAB;
 
 import io.crossvenue.labcli.TestCluster;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -255,14 +251,5 @@ class ConsoleTest extends ConsoleFixture {
         assertThat(browser.texts("#top a")).containsExactly("Trade", "Positions");
         CLUSTER.call(0, "DELETE", "/v1/admin/traders/T4/keys", CLUSTER.info().operatorKey(), null);
         browser.sees("#sign-in", "Your key was revoked");
-    }
-
-    private List<String> downloaded() throws IOException {
-        try (Stream<Path> files = Files.list(downloads)) {
-            Path csv = files.filter(file -> file.toString().endsWith(".csv"))
-                    .findAny()
-                    .orElse(null);
-            return csv == null ? List.of() : Files.readAllLines(csv);
-        }
     }
 }

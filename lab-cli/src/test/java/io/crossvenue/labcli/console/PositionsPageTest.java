@@ -6,6 +6,7 @@ import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.openqa.selenium.Keys;
 
 @InBrowser
 class PositionsPageTest extends ConsoleFixture {
@@ -30,13 +31,26 @@ class PositionsPageTest extends ConsoleFixture {
 
         browser.click("#own-positions tbody button");
         browser.sees("dialog", "Lowest price to sell 100 YES");
-        browser.type("dialog input", "0.40", org.openqa.selenium.Keys.ENTER);
+        browser.type("dialog input", "0.40", Keys.ENTER);
 
         browser.seesNo("#own-positions tbody button");
         assertThat(savedOrders(1).at("/0/filled").asInt()).isEqualTo(100);
         browser.signIn(url(1) + "/#positions", CLUSTER.info().operatorKey());
         browser.sees("#exposure tbody tr", "C3", "15.00", "−30");
         browser.sees("#balances", "birch", "1,234.00");
+
+        browser.click("#close-for");
+        browser.type("dialog [name=trader]", "T2");
+        browser.type("dialog [name=contract]", "C3", Keys.ENTER);
+        browser.sees("dialog", "T2's position in C3", "Highest price to buy 30 YES");
+        browser.type("dialog [name=buy]", "0.60", Keys.ENTER);
+        Browser.eventually(
+                () -> assertThat(savedOrders(2).at("/0/filled").asInt()).isEqualTo(30));
+        browser.seesNo("dialog");
+
+        browser.click("#statement");
+        browser.click("dialog button.primary");
+        Browser.eventually(() -> assertThat(downloaded()).anyMatch(row -> row.startsWith("T2,C3,alder,0,2,30,30,")));
     }
 
     private void hold(String trader, int size) {
