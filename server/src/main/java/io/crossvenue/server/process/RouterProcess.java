@@ -68,6 +68,13 @@ public final class RouterProcess implements AutoCloseable {
         return process;
     }
 
+    /** A router that leaves a witness with a peer depends on that peer, so it keeps one that no reboot is about to erase. */
+    private static void depositWitnesses(Router router) {
+        if (!Systemd.machineStaysUp()) {
+            router.depositWitnesses().completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS).join();
+        }
+    }
+
     private synchronized void open(RouterConfig config, int id) {
         config.requireFinishedInit(id);
         config.requireWitnessInMemory();
@@ -83,9 +90,7 @@ public final class RouterProcess implements AutoCloseable {
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
         // Once the traders have left, since it ends this router's votes.
-        stops.push(() -> router.depositWitnesses()
-                .completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS)
-                .join());
+        stops.push(() -> depositWitnesses(router));
         router.setCold(true);
         rehearsal.whenWarm(() -> router.setCold(false));
         Metrics metrics = new Metrics(host::counts);
