@@ -83,6 +83,28 @@ class RebootTest {
         assertThat(cluster.commitsAnything()).isTrue();
     }
 
+    /** An earlier process of router 1 might have answered the keeper's claim, which its old life would not know of. */
+    @Test
+    void aKeeperThatRecoversDropsTheDeposit() {
+        cluster = new Cluster(1, 5, 1, 5, Cluster.SMALL).startAll().commit(50).warm();
+        cluster.host(3).kill();
+        cluster.host(4).kill();
+        Storage.Image old = cluster.commit(10).machine(0).disk().copy();
+        cluster.commit(10);
+        stop(1);
+        cluster.host(0).kill();
+        cluster.machine(0).disk().restore(old);
+        List.of(0, 3, 4).forEach(cluster::start);
+        cluster.awaitReady().commit(10);
+        cluster.host(3).kill();
+        cluster.host(4).kill();
+
+        reboot(1);
+
+        assertThat(cluster.commitsAnything()).isFalse();
+        assertThat(cluster.count(ReplicationEvent.WITNESS_RETURNED)).isZero();
+    }
+
     /** The disk is copied after so many events of the stop and the start. Router 1 then commits what only router 0 has too. */
     @Test
     void aDiskFromAnyStepOfAStopAndAStartLosesNothing() {

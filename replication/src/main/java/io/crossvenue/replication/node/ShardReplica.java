@@ -539,7 +539,7 @@ final class ShardReplica implements Replica, AutoCloseable {
 
     private void answer(int router, RecoveryRequest question, Consumer<DurableState> reply) {
         if (question.claim() > 0) {
-            deposits.dropAll();
+            WitnessDeposits.dropAll(group, witness);
         }
         if (recovery != null) {
             recovery.answer(router, question, reply);

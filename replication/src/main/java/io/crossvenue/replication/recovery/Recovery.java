@@ -229,6 +229,7 @@ public final class Recovery implements RecoveryResponder.Source {
         if (claim == 0 || generationOf(group.self()) > claim) {
             if (all.allowsAClaim() || (claim == 0 && awaitedByPeer)) {
                 Heir.renounce(witness);
+                WitnessDeposits.dropAll(group, witness);
                 witness.retire(); // Its generation is about to be shut out, even if the right disk is then put back.
                 claim = Generations.claimAbove(generationOf(group.self()), wallMicros(), random);
                 hardState = hardState.withGeneration(group.rank(), claim);

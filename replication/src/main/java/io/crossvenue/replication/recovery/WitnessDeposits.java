@@ -81,13 +81,13 @@ public final class WitnessDeposits {
         asking.clear();
     }
 
-    /** A recovery has made a claim here. A depositor may have answered it too, and must not go back to before that. */
-    public void dropAll() {
-        group.others().forEach(router -> noteOf(router).delete());
+    /** For a keeper that takes a recovery's claim, or makes one. A depositor may answer it too, and must not go back to before that. */
+    public static void dropAll(ReplicaGroup group, Witness keepers) {
+        group.others().forEach(router -> noteOf(keepers, router).delete());
     }
 
     private void keep(Link link, byte[] frame) {
-        WitnessNote note = noteOf(link.router());
+        WitnessNote note = noteOf(witness, link.router());
         if (frame.length > WORD.length) {
             note.write(Integer.BYTES + frame.length, to -> BinaryFields.putBytes(to, frame));
             link.send(WORD);
@@ -98,8 +98,8 @@ public final class WitnessDeposits {
         }
     }
 
-    private WitnessNote noteOf(int router) {
-        return witness.note("deposit-" + router);
+    private static WitnessNote noteOf(Witness keepers, int router) {
+        return keepers.note("deposit-" + router);
     }
 
     private static final class Errand implements Link.Handler {
