@@ -133,7 +133,7 @@ public final class Leader {
         corrections = new CorrectionHandler(proposals, routing.ends, this::gateway, time, listener);
         reports = new ChildReports(proposals, liquidity, routing, corrections, cancels, decisions, listener);
         admission = new Admission(proposals, liquidity, routing::waiting, time);
-        restingOrders = new RestingOrders(proposals, liquidity, routing, decisions, time);
+        restingOrders = new RestingOrders(proposals, liquidity, routing, decisions, time, shards);
         contracts = new ContractWatch(proposals, liquidity, time);
         strayPrices = new StrayPrices(liquidity::own);
         standby = new Standby(committed, liquidity, restingOrders, time);

@@ -47,6 +47,19 @@ class SharedLimitsTest {
     }
 
     @Test
+    void alsoWhenItsOrdersAllArriveAtOnce() {
+        rest(1_500, "C0");
+        routers.runFor(5_000);
+
+        long ofFour = routers.childrenAtVenue();
+        start(1);
+        rest(1_500, "C0");
+        routers.runFor(5_000);
+
+        assertThat(ofFour).isBetween(routers.childrenAtVenue() * 9 / 10, 6L * LIMIT);
+    }
+
+    @Test
     void anotherShardStillSendsAndCancelsAtOnce() {
         rest(1_500, "C0");
         routers.runFor(2_000);

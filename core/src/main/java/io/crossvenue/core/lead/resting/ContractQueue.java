@@ -55,6 +55,8 @@ public final class ContractQueue implements Book.Watcher {
     private final OrderWalk<Place> reviewAll;
 
     private final OrderWalk<Place> guardPosted;
+    /** Stops at the first order that can place nothing. */
+    private final OrderWalk<Place> placeFirst;
 
     /** The boldest limits, or prices that no book shows. */
     private int highestBuy;
@@ -62,6 +64,7 @@ public final class ContractQueue implements Book.Watcher {
     private int lowestSell = Dollars.ONE;
     private boolean watching;
     private Time.@Nullable Alarm round;
+    private Time.Alarm topUp = Time.Alarm.NONE;
     private int passes;
     private int movesSinceRound;
     /** What the last reviews to the end took, less the rounds since. */
@@ -74,6 +77,7 @@ public final class ContractQueue implements Book.Watcher {
             Routing routing,
             Decisions decisions,
             Time time,
+            int shards,
             Consumer<ContractQueue> changed) {}
 
     private static final class Sides {
@@ -105,6 +109,7 @@ public final class ContractQueue implements Book.Watcher {
         PacedJobs reviews = context.decisions.reviews;
         PacedJobs sweeps = context.decisions.sweeps;
         attendFree = new OrderWalk<>(sweeps::run, free.both(), this::attend);
+        placeFirst = new OrderWalk<>(sweeps::run, free.both(), this::placeMore);
         attendAll = new OrderWalk<>(sweeps::run, all.both(), this::attend);
         reviewFirst = new OrderWalk<>(reviews::run, all.both(), this::reviewBriefly);
         reviewAll = new OrderWalk<>(reviews::run, all.both(), this::reviewInRound);
@@ -147,6 +152,7 @@ public final class ContractQueue implements Book.Watcher {
             watching = false;
             books().forEach(book -> book.watch(null));
         }
+        topUp.cancel();
         if (round != null) {
             round.cancel();
         }
@@ -217,6 +223,7 @@ public final class ContractQueue implements Book.Watcher {
         }
         if (!free.isEmpty()) {
             attendFree.start();
+            topUpSoon();
         }
         if (reached && reviewDebtNs == 0 && !reviewAll.isUnderWay()) {
             reviewAll.start();
@@ -227,6 +234,30 @@ public final class ContractQueue implements Book.Watcher {
             guardPosted.start();
         }
         return false;
+    }
+
+    /** One of several shards can hold only its part of a venue's burst, so it must spend that more often to use the whole rate. */
+    private void topUpSoon() {
+        if (context.shards > 1) {
+            topUp.cancel();
+            topUp = context.time.after(ROUND_NS / context.shards, placeFirst::start);
+        }
+    }
+
+    private boolean placeMore(Place place) {
+        boolean placed = sendsNow(context.decisions.sweeps, place);
+        if (placed) {
+            topUpSoon();
+        }
+        return placed;
+    }
+
+    /** Decides for the order at once, so that the next is offered only what it leaves. Returns whether it sent a child. */
+    private boolean sendsNow(PacedJobs jobs, Place place) {
+        int children = order(place).childCount();
+        jobs.attend(place.order());
+        context.decisions.makeNow(place.order(), context.routing);
+        return order(place).childCount() != children;
     }
 
     /** If not, no review can find anything. */
@@ -267,14 +298,8 @@ public final class ContractQueue implements Book.Watcher {
         if (outcome == ChildRecalls.Review.MOVED) {
             movesSinceRound++;
             context.decisions.reviews.actedOn(place.order());
-        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
-            // At once, so that the next order is offered only what this one leaves.
-            int children = order(place).childCount();
-            context.decisions.reviews.attend(place.order());
-            context.decisions.makeNow(place.order(), context.routing);
-            if (order(place).childCount() == children && !context.routing.scheduler.waitsToTake(place.order())) {
+        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE && !sendsNow(context.decisions.reviews, place) && !context.routing.scheduler.waitsToTake(place.order())) {
                 return ChildRecalls.Review.PASSED_OVER;
-            }
         }
         return outcome;
     }
