@@ -65,8 +65,9 @@ class HttpApiTest {
         api.call(202, operator, "vouchWithout", "{'router':0}");
         api.call(204, operator, "waiveVenue", "", "alder");
         api.call(404, operator, "waiveVenue", "", "nowhere");
+        api.call(202, operator, "handOver", "");
         api.call(202, operator, "handOver", "{}");
-        CLUSTER.call(0, "POST", "/v1/admin/handover", operator, null); // Its body is optional.
+        api.call(400, operator, "handOver", "{'to':9}");
         api.call(200, operator, "getPlacement", "");
         api.call(409, operator, "changePlacement", "{'retire':9}");
         api.call(202, operator, "changePlacement", "{'replicas':3}");

@@ -84,6 +84,10 @@ public final class Storage {
         erase(path -> !path.startsWith(SECOND_DEVICE));
     }
 
+    public boolean usesSecondDevice() {
+        return files.keySet().stream().anyMatch(path -> path.startsWith(SECOND_DEVICE));
+    }
+
     public void eraseSecondDevice() {
         erase(path -> path.startsWith(SECOND_DEVICE));
     }

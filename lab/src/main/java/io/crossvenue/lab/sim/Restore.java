@@ -81,10 +81,12 @@ final class Restore {
         checker.historyGivenUp();
         Storage.Image abandoned = returning.machine().disk().copy();
         backups.forEach((machine, image) -> machine.disk().restore(image));
-        // This is the restore that nothing shows. A lasting witness would, and the cluster would wait for an operator.
-        cluster.routers.forEach(router -> router.machine().disk().eraseSecondDevice());
         restart.run();
         world.runFor(WATCH);
+        if (backups.keySet().stream().anyMatch(machine -> machine.disk().usesSecondDevice())) {
+            requireNoTradingOn(newest, childrenBefore, violations);
+            restoreWithoutLastingWitnesses();
+        }
 
         Incarnation asked = cluster.routers.get(0).running();
         Refusal denial = denialOf(newest, cluster.routers.get(0), violations);
@@ -102,6 +104,41 @@ final class Restore {
         } else if (mayReturn) {
             putBack(returning, abandoned, newest, violations);
         }
+    }
+
+    /** Lasting witnesses show the restore. A cluster that lacks the order must then have stopped, or be asking for an operator. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void requireNoTradingOn(Order newest, long childrenBefore, Violations violations) {
+        List<String> waits = new ArrayList<>();
+        for (SimRouter router : cluster.routers) {
+            Incarnation now = router.running();
+            if (now != null) {
+                now.router.localReplicas().thenAccept(views -> views.forEach(view -> waits.add(view.status().waitingFor())));
+            }
+        }
+        Refusal denial = denialOf(newest, cluster.routers.get(0), violations);
+        if (denial == null) {
+            return;
+        }
+        if (cluster.venues.sum(VenueStats::orders) > childrenBefore) {
+            violations.add("restore-traded", "a child was sent by a cluster whose lasting witnesses show a restore");
+        } else if (!saysLost(denial) && waits.stream().noneMatch(wait -> wait.contains("--accept-loss"))) {
+            violations.add("not-recovered", "after a restore, no replica asks for the loss to be accepted: " + waits);
+        } else if (denial.kind() == Refusal.Kind.NOT_FOUND) {
+            violations.add("not-recovered", "after a restore: " + denial.detail());
+        }
+    }
+
+    /** As the manual tells an operator to. Nothing but the venues can then show the restore. */
+    private void restoreWithoutLastingWitnesses() {
+        Runnable restart = SimCluster.each(cluster.routers, SimRouter::powerOff);
+        checker.historyGivenUp();
+        backups.forEach((machine, image) -> {
+            machine.disk().restore(image);
+            machine.disk().eraseSecondDevice();
+        });
+        restart.run();
+        world.runFor(WATCH);
     }
 
     /** A venue took the order's child, and every simulated venue lists, so "unknown order" would be a wrong answer. */
