@@ -15,7 +15,11 @@ Call the router that stops B, the one that stays A, and the one that is away C.
 | Move the witness to one peer | Chosen. |
 
 The third row shows that no design lets B both restart beside C alone and reboot beside A alone. So B moves its witness only if it could not recover from those in reach when it stops.
-That gives up one case: C returns, A goes, and B starts. The shard then waits for A.
+That gives up one case: B starts beside C, and A has gone. The shard then waits for A, or for a vouch, where 0.4.0 traded.
+
+That case is not rare. Whoever stops a whole cluster, as for an upgrade, stops C, then B, then A. If A then fails to start, the loss of one machine needs an operator.
+The way round the third row is to know whether a reboot follows. So a router that systemd runs asks it, and keeps its witness unless the machine is shutting down. It then moves only a witness that would have been lost.
+The price is that `systemctl stop` and a later reboot need a recovery, as in 0.4.0. Elsewhere there is no telling, and the witness is moved, since a container's restart usually loses it too.
 
 ## Why it is sound
 A witness is sound if its life has made no promise beyond the write that it names. We show that at most one usable copy exists, and that its life promises nothing while a peer has it.
@@ -25,7 +29,7 @@ A witness is sound if its life has made no promise beyond the write that it name
 3. That process uses it only if it vouches for the disk, as its own would have. From then on it is an ordinary witness.
 4. B may begin a new life by a recovery that A never hears of, if there are five replicas. The deposit is then that of an old machine that returns, which [generations](majority-recovery.md) shut out.
 5. A recovering replica keeps other replicas' claims only in memory, and must not forget them by going back to its old life. A process that has answered or made a claim therefore does not use the deposit.
-   An earlier process may have answered one. But a recovering replica's answer counts only if all the others answer too, and A drops its deposits when it takes a claim.
+   An earlier process may have answered one. But a recovering replica's answer counts only if all the others answer too, and A drops its deposits when it takes a claim or makes one.
    If A gave the witness back before that, the earlier process had ended before the recovery's last round, so its answer is dropped and B is asked again.
 
 A replica of a shard that is moving keeps its witness, since its bequests rest on it.

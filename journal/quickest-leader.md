@@ -19,6 +19,9 @@ A move needs a saving of 5 ms in five of the last ten seconds. Time in which a t
 The first version passed its simulated test of packet loss, and never moved the lead on real TCP, even at 10%. Both routers pinged on one link, so a lost packet was probably repaired as soon as the other's ping followed it.
 Each now pings on a link of its own, where a lost packet waits for TCP's timeout. The same change stopped a router from counting as cold after 20 s.
 
+A flood then moved the lead, and so did a machine that was short of processors. A sync was timed until the shard's thread heard of it, so a busy leader seemed to have a slow disk: 63 ms against 3.
+It is now timed on the log's own thread, and a leader that is overloaded leaves its own figures out. So a leader whose machine is overloaded by something else keeps the lead.
+
 ## On real processes
 One run of three routers at 100 orders a second, on four cores of a busy machine, with real packets delayed and dropped. Each p99 is of the 12 s that began 15 s after the fault. The audit was clean.
 
@@ -29,6 +32,8 @@ One run of three routers at 100 orders a second, on four cores of a busy machine
 | Take 70 ms | 6.5 s | 210 ms | 151 ms |
 
 Traders who were connected to the slow router stayed there. The sound p99 is high, since other runs had about 95 ms, so these ratios need a quiet machine.
+
+`slow-leader` ran once at 50 orders a second, before that change to the timing of syncs. Its three faults brought three elections, and the audit was clean.
 
 ## What it does not see
 Loss on the way to the venues alone, since only the freshest stamp of each second counts.

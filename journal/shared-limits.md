@@ -31,10 +31,11 @@ The planner changed between the rows, so compare only within one. The venues' re
 
 These three were not timed one by one.
 
-## What stays
+## A burst of resting orders
 The rate is shared, but a shard can hold only its own part of the burst. Resting orders that find no room try again in rounds, and each round can spend only that part.
 When 1,500 arrived in one instant at a limit of 100 a second, one shard of four placed 297 in 5 s, and a lone shard 502.
 I first blamed the other shards' spare queries, and lowered what they keep. That gave 262, and was reverted.
+With N shards, the first orders of a contract now try again N times in a round, for as long as that places any. Four shards then place over nine tenths of what one does.
 
 ## Redials at a venue that has too few sessions
 The first try slowed the redials after any 10 s of failed logons. Two tests rightly failed: trading then resumed seconds late after a venue's outage.

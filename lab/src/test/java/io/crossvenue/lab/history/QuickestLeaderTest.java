@@ -56,6 +56,18 @@ class QuickestLeaderTest {
         assertThat(routers.leader().status().term()).isEqualTo(term);
     }
 
+    /** Its load would follow the lead. */
+    @ParameterizedTest
+    @ValueSource(ints = {8, 40})
+    void aLeaderThatIsOnlyBusyKeepsTheLead(int msBetweenTurns) {
+        first.host.starve(Routers.exactly(msBetweenTurns));
+
+        trade(30);
+
+        assertThat(alerts()).noneMatch(alert -> alert.text().contains("quicker router"));
+        assertThat(routers.leader()).isSameAs(first);
+    }
+
     @Test
     void aFarFirstChoiceDoesNotTakeItsShardBack() {
         routers = Routers.sharded(1, 3);

@@ -30,7 +30,7 @@ public final class DurableLog implements AutoCloseable {
     private long progressedAtNs;
     private long bytesAppended;
     private LogWriter.Progress synced = LogWriter.Progress.NONE;
-    private LongConsumer onSyncTimed = tookNs -> {};
+    private volatile LongConsumer onSyncTimed = tookNs -> {};
     private Consumer<Position> onSynced = position -> {};
 
     private record Waiter(long batches, Runnable task) {}
@@ -61,7 +61,7 @@ public final class DurableLog implements AutoCloseable {
         onSynced = listener;
     }
 
-    /** The listener hears how many nanoseconds each sync took. */
+    /** The listener hears how many nanoseconds each sync took. It is called on the log's worker, so a busy loop adds nothing. */
     public void onSyncTimed(LongConsumer listener) {
         onSyncTimed = listener;
     }
@@ -151,13 +151,22 @@ public final class DurableLog implements AutoCloseable {
         }
         batchesSent++;
         if (writer.submit(new LogWriter.Write(batch, new LogWriter.Progress(batchesSent, bytesAppended, last)))) {
-            syncs.get(writer::drain, this::synced);
+            syncs.get(this::drainTimed, this::synced);
         }
+    }
+
+    private LogWriter.Progress drainTimed() {
+        long batchesBefore = writer.taken().batches();
+        long beganNs = loop.nowNs();
+        LogWriter.Progress progress = writer.drain();
+        if (progress.batches() > batchesBefore) {
+            onSyncTimed.accept(loop.nowNs() - beganNs);
+        }
+        return progress;
     }
 
     private void synced(LogWriter.Progress progress) {
         if (progress.batches() > synced.batches()) {
-            onSyncTimed.accept(loop.nowNs() - progressedAtNs);
             synced = progress;
             progressedAtNs = loop.nowNs();
             waitedNs = 0;

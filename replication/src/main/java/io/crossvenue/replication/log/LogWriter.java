@@ -54,6 +54,10 @@ final class LogWriter implements AutoCloseable {
         return !drainDue.getAndSet(true);
     }
 
+    Progress taken() {
+        return taken;
+    }
+
     /** Syncs all that was submitted. May be repeated if it fails. */
     Progress drain() {
         drainDue.set(false);

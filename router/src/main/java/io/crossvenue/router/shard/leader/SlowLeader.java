@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.TreeMap;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.replication.Replica;
@@ -42,12 +43,12 @@ public final class SlowLeader {
             List<Integer> replicas,
             @Nullable LeaderTerm term,
             Replica replica) {
-        ranking.add(figures, replicas);
+        // An overloaded leader's figures show its load, which would follow the lead.
+        ranking.add(term != null && replica.isOverloaded(self()) ? withoutOwn(figures) : figures, replicas);
         secondsLed = term == null ? 0 : secondsLed + 1;
         Optional<String> reason = ranking.reasonToLeave(self());
         if (term == null
                 || reason.isEmpty()
-                || replica.isOverloaded(self()) // Its load inflates its figures, and would move with the lead.
                 || secondsLed < shortestTermSeconds
                 || replicas.stream()
                         .noneMatch(other -> reach.isReady(other)
@@ -63,6 +64,12 @@ public final class SlowLeader {
                 "speed", "Router " + self() + " hands over to a quicker router: " + reason.get()));
         replica.announceHandOver();
         term.whenCommitted(() -> term.after(SUCCESSOR_DIALS_NS, replica::handOverToFitter));
+    }
+
+    private Map<Integer, SpeedMessage.Figures> withoutOwn(Map<Integer, SpeedMessage.Figures> figures) {
+        Map<Integer, SpeedMessage.Figures> others = new TreeMap<>(figures);
+        others.remove(self());
+        return others;
     }
 
     private int self() {
