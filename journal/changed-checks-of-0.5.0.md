@@ -95,6 +95,24 @@ A second model-run reviewer, who wrote none of the changes, checked these, and w
 | `PriceCheck` | It skipped `reduceOnly` orders, and every venue that had a balance. | **Looser than needed.** It now excuses only the size beyond the venue's recorded free cash or the trader's position there. One excuse is new: a venue that has been queried about, or kept back a reply to, the trader's open close. |
 | The draws on seeds divisible by 3, 4 and 5 | They add results, closes and low cash. | They take no fault away, and other seeds draw nothing new. But they do thin the traffic: a quarter of the orders on seeds divisible by 4 become closes, which are refused if nothing is held, and on those divisible by 3 one contract stops in the second half. Low cash also hid a venue from the price check, until the mend above. Two seeds in five have none of the three. A seed that is kept for an old bug, and is divisible by one of these, no longer takes its old course. |
 
+## Reboots, zones and shared limits
+Another model-run reviewer, who wrote none of these changes, checked them later. It wrote the mends, and nobody else has checked those.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| The simulator's `Restore` | It erased the lasting witnesses too, after six seeds had ended with no leader. | The old check was wrong there: a lasting witness shows the restore, so the shard rightly waits for `--accept-loss`. Those six seeds were not replayed, but fresh ones do that. The change was **looser than needed**, since it never tried that case. Now the witnesses first stay, and the cluster must send no child and name that step. The old checks follow without them. |
+| `SharedLimitsTest` | It spread its orders out, after 1,500 at once had failed. | **Looser, and the test was right.** [The router is fixed](shared-limits.md#a-burst-of-resting-orders), and the burst is back with its bounds. |
+| `OneShardAwayTest`, the kill after a power cut | It uses `rescue.key`, and is unmarked. | Different by design, and it also checks the other shard. It skips the HTTP gate, which at first refused that key. On real processes, with shard 0 restored to before a revocation, the revoked key got 503 and then 401, and `rescue.key` stopped the desk. |
+| `OneShardAwayTest`, the cancel | It now requires the 503 that it was marked for. | **The wish was given up, and nothing was fixed.** The 503 is true, and [serving the cancel could serve a revoked key](desk-leads.md). The README lists it as a limit. |
+| `HttpApiTest` | A handover sent `{}` in place of no body. | **Looser:** 0.4.0's clients send none. It now sends both, and a body may be left out only where the document does not require one. |
+| `HeldUpRequestsTest` | `slowDown` need not be dated. | As strict. It is a fault hook, like the four beside it. |
+| `InheritanceTest` | Its set-up follows the new classes. | As strict. No assertion changed. |
+| `NewcomerTest` | It only gained cases, and the one that failed was met by a fix. One new case then came to start its clock later. | That dropped the earliest moments of a restart, so it now tries both spans. |
+
+The check of promises on real processes once reported that a FIX cancel was refused and then took effect. The router was right.
+The cancel got reason 4, which says only that this message saved nothing, and the engine replayed it after a reconnection. 0.4.0's manual already says that a replayed cancel takes effect.
+That check excuses a copy with PossResend, and should also excuse a cancel with PossDupFlag.
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

@@ -70,7 +70,8 @@ final class ApiDescription {
         JsonNode request = operation.details().at("/requestBody/content/application~1json/schema");
         if (status < 400) {
             succeeded.add(id);
-            boolean leftOut = sent.isEmpty() && !operation.details().at("/requestBody/required").asBoolean();
+            boolean leftOut = sent.isEmpty()
+                    && !operation.details().at("/requestBody/required").asBoolean();
             assertThat(request.isMissingNode() || leftOut ? "" : mismatch(request, sent))
                     .as(id + "'s request")
                     .isEmpty();

@@ -60,12 +60,15 @@ class NewcomerTest {
     }
 
     /** One of these moments falls between its joining and the first write of its witness. */
-    @Test
-    void aNewcomerMayRestartAtAnyMomentOfItsInheritance() {
-        for (int afterMicros = 0; afterMicros < 6_000; afterMicros += 100) {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewcomerMayRestartAtAnyMomentOfItsInheritance(boolean onceItHasTheLog) {
+        for (int afterMicros = 0; afterMicros < 9_000; afterMicros += 100) {
             cluster = running(1);
             step(MOVED);
-            cluster.world.runUntil(() -> cluster.world.countOf(ReplicationEvent.INHERITED) > 0, Cluster.PATIENCE);
+            if (onceItHasTheLog) {
+                cluster.world.runUntil(() -> cluster.world.countOf(ReplicationEvent.INHERITED) > 0, Cluster.PATIENCE);
+            }
             cluster.world.runFor(Duration.ofNanos(afterMicros * 1_000L));
 
             cluster.host(3).kill();

@@ -113,7 +113,10 @@ final class Restore {
         for (SimRouter router : cluster.routers) {
             Incarnation now = router.running();
             if (now != null) {
-                now.router.localReplicas().thenAccept(views -> views.forEach(view -> waits.add(view.status().waitingFor())));
+                now.router
+                        .localReplicas()
+                        .thenAccept(views ->
+                                views.forEach(view -> waits.add(view.status().waitingFor())));
             }
         }
         Refusal denial = denialOf(newest, cluster.routers.get(0), violations);

@@ -71,7 +71,9 @@ public final class RouterProcess implements AutoCloseable {
     /** A router that leaves a witness with a peer depends on that peer, so it keeps one that no reboot is about to erase. */
     private static void depositWitnesses(Router router) {
         if (!Systemd.machineStaysUp()) {
-            router.depositWitnesses().completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS).join();
+            router.depositWitnesses()
+                    .completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS)
+                    .join();
         }
     }
 

@@ -16,18 +16,25 @@ final class Systemd {
     static boolean machineStaysUp() {
         // A shell can inherit the variable, so the router must also be systemd's own child.
         return System.getenv("INVOCATION_ID") != null
-                && ProcessHandle.current().parent().filter(parent -> parent.pid() != 1).isEmpty()
+                && ProcessHandle.current()
+                        .parent()
+                        .filter(parent -> parent.pid() != 1)
+                        .isEmpty()
                 && saysItStaysUp("systemctl", "is-system-running");
     }
 
     static boolean saysItStaysUp(String... command) {
         try {
             Process asked = new ProcessBuilder(command).start();
-            if (asked.onExit().completeOnTimeout(asked, ANSWER_WITHIN_SEC, TimeUnit.SECONDS).join().isAlive()) {
+            if (asked.onExit()
+                    .completeOnTimeout(asked, ANSWER_WITHIN_SEC, TimeUnit.SECONDS)
+                    .join()
+                    .isAlive()) {
                 asked.destroyForcibly();
                 return false;
             }
-            return STAYING_UP.contains(new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
+            return STAYING_UP.contains(
+                    new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip());
         } catch (IOException e) {
             return false;
         }

@@ -298,8 +298,10 @@ public final class ContractQueue implements Book.Watcher {
         if (outcome == ChildRecalls.Review.MOVED) {
             movesSinceRound++;
             context.decisions.reviews.actedOn(place.order());
-        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE && !sendsNow(context.decisions.reviews, place) && !context.routing.scheduler.waitsToTake(place.order())) {
-                return ChildRecalls.Review.PASSED_OVER;
+        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE
+                && !sendsNow(context.decisions.reviews, place)
+                && !context.routing.scheduler.waitsToTake(place.order())) {
+            return ChildRecalls.Review.PASSED_OVER;
         }
         return outcome;
     }

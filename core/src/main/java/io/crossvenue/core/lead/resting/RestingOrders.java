@@ -31,7 +31,8 @@ public final class RestingOrders {
     private final Set<ContractQueue> changed = new LinkedHashSet<>();
     private boolean started;
 
-    public RestingOrders(Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time, int shards) {
+    public RestingOrders(
+            Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time, int shards) {
         this.liquidity = liquidity;
         this.time = time;
         context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, shards, this::markChanged);

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.TreeMap;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.replication.Replica;
@@ -10,6 +9,7 @@ import io.crossvenue.router.speed.SpeedRanking;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Hands a shard over when its {@link SpeedRanking} shows that orders would be quicker elsewhere, and says why in an alert. */
