@@ -14,5 +14,5 @@ A submit's line has about 430 bytes. On a router with only the first compiler, t
 Fully compiled, in a loop, making a line took 5.7 to 9.2 µs. Scanning its text once in place of twice, and reading only the start of the answer, together brought that to 4.8 to 5.1 µs.
 
 **The disk.** By calculation, 3,000 orders a second make 110 GB of lines a day across the routers. The first version wrote them plain until 2 GiB was free, which left the data almost no room to grow.
-Compressing lines as they are written was rejected, since a crash would leave a file that `gzip` calls damaged. `AuditFolder` compresses each 64 MiB afterwards, on a thread of its own.
+Compressing lines as they are written was rejected, since a crash would leave a file that `gzip` calls damaged. `AuditFolder` compresses each 64 MiB afterwards, on a thread of its own. In one test, 1,807 submits of six traders shrank from 815 KB to 49 KB.
 On the data's disk the trail stops once it has a quarter of the room. A fixed share of the disk was rejected, since it would turn the trail off on any large disk that is mostly full of other things.
