@@ -111,3 +111,6 @@ The load has the same options, and is no longer niced. Venues now optimise their
 
 **`outage` misses its target of 6 s by far.** On these twelve cores the two best rows were normal after 14 s, and the others not within that. A restart is a chain of about 1.3 s of processor time with no large part.
 Then a cold leader takes about 1,250 orders a second, while 667 keep coming and over 3,000 are waiting. To be normal in 6 s it would have to take over twice as many. The FIX port now looks for a leader every 100 ms, where 500 held a third of the traders back.
+
+On 32 cores at `b7364830`, one unaudited run each was cut off about 10 s after the kill. With the options chosen, the first acknowledgement came after 5.1 s, 207 orders were refused, and those of the tenth second had a p95 of 333 ms.
+With the quick compiler alone it was 4.9 s and 94 refused, and the ninth second had 1,212 ms, against 919. So the optimiser is not what holds the recovery up. 0.4.0 refused 71 to 165 on another host, and was not run beside these.

@@ -48,6 +48,15 @@ Clients that try every router queue in their own connections, and took about 5 s
 One audited run, at `1d5bece5` on 11 crowded cores, offered 18,000 a second for 30 s, from clients that try every router. Those cores had refused some orders at 7,000 while still cold.
 It took about 7,400 a second, with no election and a clean audit, and acknowledgements were normal 2 s afterwards. Its best rate was not measured.
 
+## Still open
+
+**`ten-desks` still collapses.** One run at `b7364830` on 32 AMD EPYC cores, with seed 4310 and 38 timed seconds, refused 117,785 of 358,390 orders. It had no election, and failed its audit with 72,447 `late-final` and 54 `not-final`.
+The host withheld about one core on average. Orders were still ending 30 s after the traffic, at a median of over 30 s after they were due.
+
+It was not traced. The window follows only the time to an acknowledgement, so one guess is a queue after that, such as the streams of a follower that has fallen behind.
+
+`flood-queued` also [fails on six crowded cores](dismissing-repeats.md#measured).
+
 ## Cancels
 
 A front refused its 40,001st cancel, a FIX session its 10,001st, and a leader a trader's 20,001st waiting cancel-all. Each is now bounded by waiting. Batches take turns once 1,000 cancels are under way on a thread,
