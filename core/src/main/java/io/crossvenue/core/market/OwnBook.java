@@ -334,7 +334,12 @@ public final class OwnBook {
         return Math.min(displayed, claims.unclaimedAtMost(taker, price, others));
     }
 
-    private Claims claims() {
+    /** The same. But beside one of the desk's children, doubtful size counts only as far as other firms were seen to have it. */
+public long likelyFreeSize(Side taker, int price, long displayed) {
+ long atMost = freeSizeAtMost(taker, price, displayed);
+ return claims == null || restingAt(taker.opposite(), price) == null ? atMost : Math.max(freeSize(taker, price, displayed), Math.min(atMost, claims.unclaimedAsLastSeen(taker, price))); }
+
+private Claims claims() {
         if (claims == null) {
             claims = new Claims();
         }

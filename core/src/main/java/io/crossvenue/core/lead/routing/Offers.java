@@ -245,12 +245,9 @@ final class Offers {
             if (free >= Math.min(shown, taker.size())) {
                 return free;
             }
-            // An order that may wait no more sends a child to find out, unless that could reach a colleague.
-            boolean hopeful = mayDoubt ? withDoubts : ours.restingAt(side.opposite(), price) == null;
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
-            return Math.min(
-                    shown,
-                    hopeful ? ours.freeSizeAtMost(side, price, withYielded) : ours.freeSize(side, price, withYielded));
+            // An order that may wait no more sends a child for the size that is likely to be there.
+return Math.min(shown, !mayDoubt ? ours.likelyFreeSize(side, price, withYielded) : withDoubts ? ours.freeSizeAtMost(side, price, withYielded) : ours.freeSize(side, price, withYielded));
         };
     }
 
