@@ -12,6 +12,11 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Quotes that live all day](long-lived-quotes.md)
 - [The desk's own orders in the book](own-orders.md)
 - [One plan, in steps](plan-in-steps.md)
+- [Firm claims](firm-claims.md)
+- [Waiting for refills](waiting-for-refills.md)
+- [Prices that run away](running-prices.md)
+- [Paying for speed](paying-for-speed.md)
+- [Holds and claims in the audit's price check](holds-in-the-audit.md)
 - [One queue for each side of a contract](crowds.md)
 - [Price before time](price-first.md)
 - [Fewer rounds, and what they cost in price](routing-tactics.md)

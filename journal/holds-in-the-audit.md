@@ -29,3 +29,11 @@ We ran the two seeds that still replay, on the parent of `20ba130e`, and gave th
 
 The first version left a third finding in seed 8301. That order's own share had waited for birch, which had fallen silent, and then did better on cedar.
 A venue's record shows such a silence, so it now excuses a share that did as well afterwards.
+
+Three more false alarms followed, and `PriceCheckTest` has each with its near miss.
+
+| Seed | What the records showed |
+|---|---|
+| Campaign 30 | The earlier order's limit allowed the price only in small bites, whose fees round down. |
+| Campaign 12 | A share waited for the feed to show a colleague's new child, and then did better. |
+| `price-run` with 400 ms, 43002 | A resting order was coming back for the size, and had yet to hear that its child had filled on a far venue. |

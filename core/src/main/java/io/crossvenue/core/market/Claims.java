@@ -283,10 +283,13 @@ final class Claims {
     }
 
     /** What the claims leave of the size that other firms were last seen to have. It is 0 or less if that is not known. */
-long unclaimedAsLastSeen(Side taker, int price) { Totals totals = totals(taker); long cost = taker.cost(price);
- return totals.othersBefore.getOrDefault(cost, 0L) - totals.sizes.at(cost) + totals.left.at(cost); }
+    long unclaimedAsLastSeen(Side taker, int price) {
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        return totals.othersBefore.getOrDefault(cost, 0L) - totals.sizes.at(cost) + totals.left.at(cost);
+    }
 
-long held(Side taker, int price) {
+    long held(Side taker, int price) {
         return totals(taker).held.at(taker.cost(price));
     }
 

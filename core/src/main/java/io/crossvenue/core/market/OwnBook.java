@@ -335,11 +335,15 @@ public final class OwnBook {
     }
 
     /** The same. But beside one of the desk's children, doubtful size counts only as far as other firms were seen to have it. */
-public long likelyFreeSize(Side taker, int price, long displayed) {
- long atMost = freeSizeAtMost(taker, price, displayed);
- return claims == null || restingAt(taker.opposite(), price) == null ? atMost : Math.max(freeSize(taker, price, displayed), Math.min(atMost, claims.unclaimedAsLastSeen(taker, price))); }
+    public long likelyFreeSize(Side taker, int price, long displayed) {
+        long atMost = freeSizeAtMost(taker, price, displayed);
+        return claims == null || restingAt(taker.opposite(), price) == null
+                ? atMost
+                : Math.max(
+                        freeSize(taker, price, displayed), Math.min(atMost, claims.unclaimedAsLastSeen(taker, price)));
+    }
 
-private Claims claims() {
+    private Claims claims() {
         if (claims == null) {
             claims = new Claims();
         }

@@ -262,9 +262,10 @@ class SharedLevelTest {
             shard.waitMillis(5);
             shard.a.feedCatchesUp();
             shard.submit(sell);
-            shard.a.tells(earlier, ChildState.REJECTED); }
+            shard.a.tells(earlier, ChildState.REJECTED);
+        }
 
- assertThat(pricesOf(order)).startsWith(5_000);
+        assertThat(pricesOf(order)).startsWith(5_000);
     }
 
     @Test

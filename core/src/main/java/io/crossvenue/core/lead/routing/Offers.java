@@ -247,7 +247,13 @@ final class Offers {
             }
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
             // An order that may wait no more sends a child for the size that is likely to be there.
-return Math.min(shown, !mayDoubt ? ours.likelyFreeSize(side, price, withYielded) : withDoubts ? ours.freeSizeAtMost(side, price, withYielded) : ours.freeSize(side, price, withYielded));
+            return Math.min(
+                    shown,
+                    !mayDoubt
+                            ? ours.likelyFreeSize(side, price, withYielded)
+                            : withDoubts
+                                    ? ours.freeSizeAtMost(side, price, withYielded)
+                                    : ours.freeSize(side, price, withYielded));
         };
     }
 
