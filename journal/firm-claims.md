@@ -48,3 +48,6 @@ The p99.9 of `desk-peak` rose from 307 to 379 ms. The last two rows owe most of 
 ## What it costs
 In 5,000 seeds of `BestSplitTest`, 0.4.0 missed the best split twice. Seeds 1546, 2800, 3101, 4169 and 4517 missed it at `5d74dd37`, by 5 cents to $1.50 on $560 or more.
 In each, several takers share a doubt while a colleague steps aside, and one goes past size that another has claimed or held and then does not take.
+
+**A standing book may have lost price.** In a small copy of `standing-book` with a jump on every contract, three paired seeds took the p99 from 1,519 to 150 ms and gained 2.8 points of `orderFillShare`.
+But they lost 7.6% of surplus, with a standard error of 5.8, and 1.4 points of `fillShare`. The cause was not traced, and `standing-book` itself was not compared.
