@@ -31,6 +31,9 @@ The planner changed between the rows, so compare only within one. The venues' re
 
 These three were not timed one by one.
 
+`busy-shard` then ran once each way with the busy shard's leader killed, and 8,000 book updates a second. No message was refused for its rate.
+In the simulator the p99 to done was 64 ms with four shards and 68 with one. On real processes, on five busy cores, it was 667 and 411, which misses the target of 1.25 times.
+
 ## A burst of resting orders
 The rate is shared, but a shard can hold only its own part of the burst. Resting orders that find no room try again in rounds, and each round can spend only that part.
 When 1,500 arrived in one instant at a limit of 100 a second, one shard of four placed 297 in 5 s, and a lone shard 502.

@@ -17,4 +17,15 @@ Each newcomer now replaces a leaver of its own zone, or else goes first if its z
 Loss is modelled as TCP's wait for a retransmission (`LinkQuality`). The simulator uses the same model between machines.
 
 **On real processes.** `zone-loss` ran once each way at 50 orders a second, with six routers on four busy cores. With no zones in the routers' file, 642 submits were turned down.
-With them none was, and the audit was clean. The longest gap in acknowledgements was 598 ms, so a pause of under 250 ms is not yet shown.
+With them none was, and the audit was clean. The longest gap in acknowledgements was 598 ms.
+Later runs, one each on four or five cores that other work shared, show the gap following the load on the machine. Each audit was clean. Nine routers still need a quiet machine.
+
+| Routers | Orders and book updates a second | Median acknowledgement | Longest gap |
+|--:|---|--:|--:|
+| 3 | 50 and 5,300 | 10 ms | 97 ms |
+| 6 | 30 and 400 | 19 ms | 127 ms |
+| 6 | 50 and 5,300 | 42 ms | 314 ms |
+| 9 | 30 and 400 | 51 ms | 596 ms |
+| 9 | 50 and 5,300 | 184 ms | 6,728 ms |
+
+In the last, a router took 20 s to rejoin, so the next zone went before it could vote, and three submits were turned down at first.
