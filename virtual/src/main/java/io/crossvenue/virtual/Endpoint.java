@@ -4,7 +4,6 @@ import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -26,11 +25,6 @@ final class Endpoint implements Connection {
     private final Deque<Piece> travelling = new ArrayDeque<>();
     private final Deque<Piece> arrived = new ArrayDeque<>();
     private Endpoint peer = this;
-    private boolean hasSent;
-
-    /** A WebSocket's key and masks must be unpredictable, so no seed decides them, and the fingerprint takes only its lengths. */
-    private boolean webSocket;
-
     private VirtualLoop loop;
     private @Nullable Handler handler;
     private ByteBuffer gathered = ByteBuffer.allocate(0);
@@ -92,12 +86,8 @@ final class Endpoint implements Connection {
         process.step(Step.SEND, peer.process.machine());
         ByteBuffer bytes = ByteBuffer.wrap(Arrays.copyOf(gathered.array(), gathered.position()));
         gathered.clear();
-        if (!hasSent) {
-            hasSent = true;
-            webSocket = new String(bytes.array(), StandardCharsets.ISO_8859_1).contains("\r\nsec-websocket-");
-        }
         checksum.update(bytes.array());
-        world.witness(webSocket ? bytes.remaining() : checksum.getValue());
+        world.witness(checksum.getValue());
         while (bytes.remaining() > 1 && world.random.nextDouble() < world.conditions.splitShare()) {
             int size = world.random.nextInt(1, bytes.remaining());
             peer.dispatch(bytes.slice(bytes.position(), size));

@@ -168,7 +168,7 @@ public final class World {
         counts.computeIfAbsent(event, unused -> new long[1])[0]++;
     }
 
-    /** A hash of the time of every event and of every byte sent, or of their number on a WebSocket. */
+    /** A hash of the time of every event and of every byte sent. Two runs that differ at all differ here. */
     public long fingerprint() {
         return fingerprint;
     }
