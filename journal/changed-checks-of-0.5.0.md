@@ -113,6 +113,23 @@ The check of promises on real processes once reported that a FIX cancel was refu
 The cancel got reason 4, which says only that this message saved nothing, and the engine replayed it after a reconnection. 0.4.0's manual already says that a replayed cancel takes effect.
 That check excuses a copy with PossResend, and should also excuse a cancel with PossDupFlag.
 
+## Fractions and Kalshi
+A model-run tester who wrote none of these changes compared each with what it replaced, and wrote the mends. Nobody else has checked the mends, or the last row.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `ListPaceTest`'s marked test, now a run in `StandingBookTest` | The book fell from 15,000 to 8,000, and only the audit judged the 3 s. | **Looser,** since the audit excuses a withheld report's retries and a venue's busy seconds. The book is 15,000 again, each order is timed from its last fill, and a second case has 4,000 on Kalshi's protocol. Both fail with `RecentFills` disabled. |
+| `EndCheck`, on a venue that forgets rejects | An order could stay paused for any reject that the router later asked about. | **Looser than needed:** an adapter that took every reject for unclear would have passed. In the simulator, a clear and prompt reject that no fault met now excuses nothing. A run on real processes does not know all its faults, and keeps the wider excuse. |
+| The campaign's fee for a listing | It was not drawn on Kalshi's protocol, which cannot state a fee rounded to a cent. | The reason is right, but it was **looser than needed,** since no seed then had a dearer market there. Such a venue now draws twice the usual rate, at the same odds. |
+| `protocol: kalshi` in existing seeds | In 5% of seeds it overrides one venue's finality, rounding, busts and cancel on disconnect. | Right for that protocol, but those seeds **lost draws.** `CampaignTest` now runs them on top of its 300. |
+| `BadInputTest`, `OrderEntryTest` | A size of 1.505 is refused in place of 1.5. | Different by design, with the same bounds. `FractionsTest` refuses 1.5 where no venue trades fractions. |
+| `AdaptersTest`, `BestPriceTest` | The first has new cases, and the second expects a new column. | As strict. |
+| The referee in `Fees` | It counts hundredths and knows the rounding of cash. Its random schedules leave that rounding out. | As strict: it draws the same four roundings as before. `CashRoundingTest` has a referee of its own for cash, but the planner's properties do not draw it. |
+| The price check, seed 45160015 | The tester's change: a remainder below the venue's step is no shortfall there. | The router was right, since 0.92 cannot trade on a venue of whole contracts. `PriceCheckTest` still fails that remainder on a fractional venue, and 1.92 on any. |
+
+**Campaign seed 79 is cured, and did not merely move.** Its fix is 5d9b9439. With only that applied to e0868733, the same child has the same course to the microsecond until 4.705 s.
+Its cancel then reaches the venue at 4.707 s, where it had come at 6.753 s.
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

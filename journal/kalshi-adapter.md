@@ -13,7 +13,7 @@ The sources were a mirror of its documentation (`justrhoto/kalshi-docs`) and its
 | Keeping shards apart | A subaccount each, reading the shard from the child's id, or a prefix on the client id | The prefix. Subaccounts are funded apart, and an adapter should not parse ids. It limits `logonName` to 26 characters. |
 | Finality | A fence and then a read that seems newer, or none | None. Kalshi calls its store's time approximate, so freeing size on it would be a guess. |
 | Fences | A group for each child, one for the session, or shared by a few | Takers share one for each exchange shard, and 20 resting children share one. A group for each child would triple the writes, and one for all would cancel the whole book for one lost child. |
-| A cancel with no reason | Take it for the desk's, take it for the venue's, or end the order | End the order. The first stops the desk at each such cancel, and the second would route size that a restored log had forgotten was cancelled. |
+| A cancel with no reason | Take it for the desk's, take it for the venue's, or end the order | At first it only ended the order, which hid a pull. See [the second look](#a-second-look). |
 | The feed's heartbeat | Kalshi's ping, or a command | `list_subscriptions` every 200 ms. The ping comes after 10 s and has no time. |
 | Text cursors for corrections | | Not done. That cursor is stored in the log, Kalshi has no corrections, and a time fits in it. |
 
@@ -51,3 +51,17 @@ They left 3 of 2,390 and 13 of 6,554 orders paused for an operator.
 
 Those two runs came before fees and balances were read. `failover` passed again after that, with TLS and two shards (seed 460203).
 The account's stream shows every order to every connection, so a deposed leader that woke from its pause logged 53 warnings about its successor's children. It could commit nothing.
+
+## A second look
+
+| Fault | Options | Chosen, and what went wrong |
+|---|---|---|
+| A child could leave before its market's fee was read | Assume a high fee, or show no book until then | No book. The last reading outlasts a connection for five minutes. The first version judged its age by one host's monotonic clock, and the simulator's routers share an adapter, so 2 of 18 seeds lost a book. That sharing also means that no campaign has a restarted router with no fees. |
+| A leader beyond a partition traded on after a pull | Have the pull leave a mark at the venue, or treat an unexplained cancel as any that the log lacks | The second, since a mark can fail to be made and must be removed. To keep false stops rare, the adapter first reads the groups and the market. A cancel by hand while a router is down does stop the desk. |
+| Dead leaders' groups stayed | Learn them from children, or mark each by its limit on volume | The mark, since no child names a group that was never used. Three failovers with 50 resting children had left 18 groups, and now leave the 7 in use. |
+| Seed 46400003 passed better prices over | | The protocol states no least size, and the router blamed a refused child's sub-cent price. It no longer blames a tick that the venue has published. |
+
+The adapter takes `is_auto_cancel_enabled` to mean that a group has been triggered, and needs the list of groups to give `contracts_limit_fp`, which the schema makes optional. Only the real venue can confirm either.
+
+With one venue, a standing book and two kills, a pause and a cut, the audit passed in the simulator at 10 and 30 orders a second (600 standing, seeds 460301 and 460302).
+It also passed on real processes from the release archive at 20 a second (400 standing, seed 460311). The runs left 1, 1 and 2 orders for an operator.
