@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -32,7 +33,7 @@ class FloodTest {
     private static final String FLOODED =
             "FLOODED: shard 0 has more new orders than it can take, and you have had your share";
 
-    private final Routers routers = Routers.trading(1);
+    private Routers routers = Routers.trading(1);
 
     @Test
     void aFloodIsPartlyRefusedWhileACancelOvertakesItAndTradingThenGoesOn() {
@@ -78,6 +79,28 @@ class FloodTest {
                 .isTrue();
         assertThat(routers.ask(front -> front.submit(key("dated"), dated)).changed())
                 .isTrue();
+    }
+
+    @Test
+    void aFloodDoesNotTellAReplayOverFixThatItsRemovedOrderNeverEntered() {
+        routers = Routers.keepingOrdersFor(1, 20_000);
+        Terms replayed = buy(1).with(OrderOptions.NONE.withFix(
+                new FixOrigin(1, routers.world.wallMicros() + 5_000_000, List.of(), null)));
+        routers.ask(front -> front.submit(key("replayed"), replayed));
+        routers.await(() -> routers.order("replayed").status() == Status.FILLED);
+        behindAFlood(Map.of());
+        routers.runFor(60_000);
+        assertThat(routers.refusal(routers.send(front -> front.submit(key("replayed"), replayed))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+
+        Map<String, Terms> repeated = Map.of("doubted", buy(1), "replayed", replayed);
+        behindAFlood(repeated);
+        routers.runFor(5_000);
+        behindAFlood(repeated);
+        routers.runFor(200);
+
+        assertThat(behindAFlood(repeated))
+                .containsOnly(entry("doubted", RefusalCode.NEVER_ENTERED), entry("replayed", RefusalCode.FLOODED));
     }
 
     /** Sends these orders, by their ids, after so many others that they are refused. */

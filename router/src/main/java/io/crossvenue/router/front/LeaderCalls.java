@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.DismissedIds;
+import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.RouterEvent;
@@ -154,9 +155,14 @@ final class LeaderCalls {
                 || call instanceof Call.RuleOut;
     }
 
-    /** A submit with an {@code enterBy} says itself how long it is to be repeated, so it is never dismissed. */
+    /**
+     * A submit with an {@code enterBy} says itself how long it is to be repeated, so it is never dismissed. Nor is a stale FIX
+     * message, whose order may have traded and been removed since.
+     */
     private void turnAway(Call.Submit submit, Consumer<Refusal> refuse) {
-        if (submit.terms().options().enterByMicros() != 0) {
+        OrderOptions options = submit.terms().options();
+        boolean stale = options.fix() != null && options.deadlineMicros() < loop.wallMicros();
+        if (options.enterByMicros() != 0 || stale) {
             refuse.accept(overloaded);
         } else {
             floodRefusals.refuse(submit.key(), forGood -> refuse.accept(forGood ? dismissed : overloaded));
