@@ -23,6 +23,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Several takers at once against the best split that trying every one finds. The market is still, so they must get
@@ -38,6 +39,16 @@ class BestSplitTest {
     void takersGetTheMostSizeAtTheLeastCost() {
         assertThat(IntStream.concat(IntStream.range(0, 220), IntStream.of(4303, 4366, 4585))
                         .mapToObj(seed -> new Trial(seed).shortfall()))
+                .filteredOn(shortfall -> !shortfall.isEmpty())
+                .isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A taker goes past size that another has claimed or held, and then does not take",
+            withExceptions = AssertionError.class)
+    void soDoTakersThatShareADoubtWhileAColleagueStepsAside() {
+        assertThat(IntStream.of(1546, 2800, 3101, 4169, 4517).mapToObj(seed -> new Trial(seed).shortfall()))
                 .filteredOn(shortfall -> !shortfall.isEmpty())
                 .isEmpty();
     }
