@@ -130,6 +130,26 @@ A model-run tester who wrote none of these changes compared each with what it re
 **Campaign seed 79 is cured, and did not merely move.** Its fix is 5d9b9439. With only that applied to e0868733, the same child has the same course to the microsecond until 4.705 s.
 Its cancel then reaches the venue at 4.707 s, where it had come at 6.753 s.
 
+## The mends, checked in turn
+A further model-run reviewer, who wrote none of this, read the mends of the last three sections and compared each with 761e8908. It planted no faults. The tests named here passed at 8c2546cf, and `BusyFoldersTest` and `PriceCheckTest` too, but it ran no campaign.
+
+| Check | Verdict |
+|---|---|
+| The simulator's `Restore` | As strict. Every old check still runs, after a second restore without the lasting witnesses, and a child sent in either part fails it. |
+| `SharedLimitsTest` | New. The burst of 1,500 is there, with a lower and an upper bound. |
+| `NewcomerTest` | Stricter. No earlier line changed. |
+| `HttpApiTest` | As strict. Only the two calls whose body is optional may leave it out. |
+| `ConsoleTest.aRevokedKeyIsSignedOut` | As strict. The list of links is still exact. |
+| `AuditFilesTest` | New, and stricter than its first form. Its full disk is now one byte under the real bound. |
+| The seed in `ReleasedFolders` | As strict. No assertion changed, and new changes no longer pass for repeats. |
+| `ClosingCheck` | New, and stricter than its first form. **Looser than the promise:** it excuses any bust after the close was sent, so a resting close that was never withdrawn would pass. |
+| The excuse in `SizeCaps.besideCloses` | **Looser.** Any query about the trader's open close excuses that whole venue, however old it is and even if it was answered. It should need a query or a cancel that was unanswered during the order. `PriceCheckTest` gained no case for it. |
+| The two rows in `PositionCommandsTest` | Different by design, and as exact. 40 at 0.25 cost 10.00, and the next day's 88.25 less that cost is 78.25. |
+| The lost fill in `StandingBookTest` | Stricter, since the old test was expected to fail. It times only the orders that filled whole. |
+| The excuse in `EndCheck` | As strict on every venue that existed before, since only Kalshi's protocol forgets rejects. It is still wide there on real processes. |
+| Kalshi's fee and the extra seeds in the campaign | As strict for the 300 seeds. **Slightly looser** for the 120 with an `enterBy`, which got no extra seeds for those that now speak Kalshi's protocol. |
+| `PriceCheck.endedShort` | As strict. For whole sizes the new condition is the old one. |
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

@@ -24,4 +24,4 @@ Taking the cheapest level first can leave 0.63 of an order that only whole venue
 A remainder rests where all of it fits. Failing that, its whole contracts rest and the fraction is held as below the least size.
 
 A listing's step may be coarser than its venue's but not finer. A report can then be checked against the venue's step alone, and an adapter that forgets to convert its sizes is still caught on a whole venue.
-The console's ticket still takes whole sizes, since that rule also catches a price typed into the size's field.
+The console's ticket at first took only whole sizes, since that rule also caught a price typed into the size's field. It has taken fractions since 0181df73.

@@ -43,7 +43,7 @@ With all four fixes, `standing-disconnect` passed the audit on seeds 750203 and 
 `standing-disconnect` also passed once on real processes, on four cores of a crowded machine. There the `ioc` p99 was 930 ms in the five seconds of the restart, and 91 ms in the next five.
 
 `standing-book` for 40 s at 20,000 updates a second had 7 fills after their expiry and 2 late ends on 0.4.0. It now has one late end among 156,115 orders.
-Cedar withheld the report of a resting child's only fill, and no list had found it 12.7 s later, when its cancel did. Lists of so large a book are many seconds apart. The README has it as a known issue.
+Cedar withheld the report of a resting child's only fill, and no list had found it 12.7 s later, when its cancel did. Lists of so large a book are many seconds apart. Since e00d9635 the venue's list of recent fills finds it.
 
 On four shards `busy-shard`'s `ioc` p99 is still 0.2 to 1.4 s, against about 0.1 s on one. The likely reason is that the busy shard has only a quarter of each limit.
 

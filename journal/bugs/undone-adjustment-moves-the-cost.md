@@ -1,0 +1,10 @@
+# Undoing an adjustment leaves a wrong cost and profit
+
+**Found by** a model-run reviewer, on real processes at 8c2546cf.
+
+**How it showed.** T0 held 10 at 0.385. An operator booked 100 at 0.05 and then its opposite, as the manual said to undo it.
+`averageCost` became 0.080, and `realized` went from −0.06 to −3.10. The size, the cash and the sum of the two profits were right.
+
+**Cause.** `Positions.adjust` books the opposite as a sale at the moving average, which the first adjustment has already moved.
+
+**Not fixed.** An adjustment that names the one that it undoes could be booked as a bust is. There is no test yet.
