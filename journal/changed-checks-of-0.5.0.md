@@ -38,6 +38,51 @@ With the mends, `CampaignTest` fails at a88936f0 on this seed alone, and the che
 Birch offered 105 or more within its limit throughout. After 77 ms a later order took all of that, and the first ended short. So the wait cost the order what it could have had.
 [Letting the earlier order choose first](plan-in-steps.md#an-earlier-order-that-lost-its-turn) mended it: the same order now takes its 93 on birch after 77 ms, and `CampaignTest` passes at 20ba130e.
 
+### The excuses that were added after 761e8908
+Another model-run reviewer, who wrote none of them, read these at e51b955f. Each reads only the venues' records, the client's and the simulator's list of faults, and `sent` is still the router's one word in them.
+The reviewer then spoiled the router in five ways, and gave the same records to both checks. Each row is one run of `sick-venue`, seed 51001, with one router, 300 orders a second and a thinner feed.
+
+| The router | The check at 761e8908 | The new one | The new one, with no excuse for holds |
+|---|--:|--:|--:|
+| Unspoiled | 0 | 0 | 0 |
+| Hides cedar from every order | 144 | 225 | 228 |
+| Hides cedar while any size is claimed on that side | 64 | 94 | 99 |
+| Skips a whole level if some of it is claimed | 15 | 32 | 32 |
+| Skips a venue where a colleague rests within the limit | 4 | 8 | 8 |
+| Has every order pay for speed unasked | 3 | 3 | 3 |
+
+**The new check catches all five, and never counts fewer.** But it barely notices the last, so a clean audit is weak evidence that no order pays for speed. Scripted tests must hold that.
+
+| Excuse | Verdict |
+|---|---|
+| An earlier order may have held the size | Right in kind, but **wider than the rule.** It counts all that order's unsent size at each price and venue that it could use, even if it held nothing. Above, it hid 8 of 370 findings. |
+| A child that later failed had claimed it | Right, since claims are firm. **Wider than the rule:** the claim counts for the feed's lag, 100 ms, the jitter and two of the venue's longest round trips. Above, it hid one finding. |
+| A share waited for a silent venue or a new colleague, and then did as well | Right, and bounded by what the share filled. Cancels and queries count towards a silence even if they were answered, so a healthy venue with no new child can seem silent. Above, it hid nothing. |
+| The order gave `payForSpeed` | Right. It comes off each contract's loss, and does not excuse ending short. |
+| Less than the venue's step was left | Right. |
+| The size was behind a colleague | Stricter. Size that was surely ahead now counts. |
+
+| Test | What had changed | Verdict |
+|---|---|---|
+| `PriceCheckTest` | One finding went, and four cases now start their child 190 or 200 ms earlier. | Different by design: those claims are now firm, so the cases use claims that have lapsed. Each new excuse has a near miss. |
+| `SharedLevelTest`, the set-up of six cases | The level now shrinks first. | As strict. Only a level that has shrunk is in doubt, and the assertions are the same. |
+| `SharedLevelTest`, a move's claim and an earlier order's second try | The later order no longer waits if it has dearer size to take. | Different by design, and as exact. An expected failure now passes. |
+| `doubtsOverLaterChildrenDoNotKeepAnOrderWaiting` | It expected 0.51, and now 0.50. | Right. Its first form required the wrong answer of seed 44160060. |
+| `RoutingTest` | It waits 5 ms before the refill. | Its assertions are the same, but it no longer covers a refill that shows at once, while the earlier order is still waiting. |
+| `TradersChoiceTest`, `PriceFirstTest` | The first gives each refill a new price. The second's wait for refills moved to `RefillsTest`. | Different by design. |
+| `ClaimsTest` | Its model lost the turns of claims. | Different by design, and as exact. A new case covers holds. |
+| `BestSplitTest`, `BaselineTest` | The first gained a seed, and the second did not change. | As strict. Of the first's seeds 0 to 4,999, these still fail: 1546, 2800, 3101 and 4169. |
+
+A seed takes another course whenever plans change, so a later pass proves little. These findings were each traced.
+
+| Finding | Cause | State |
+|---|---|---|
+| Campaign seed 30 at e0868733 | [A false alarm](holds-in-the-audit.md), by its author's account. | Excused, with a test. The reviewer did not replay it. |
+| Campaign seed 12 | A false alarm. The share that waited paid less than birch would have cost. | The same records now pass. |
+| Campaign seed 44160060 | The router ended an order short, beside a colleague's child that was rejected and sent again. | Fixed by 7fdb9662. A scripted copy of the case ends short without that commit, and sends its child with it. The old records still fail. |
+| Campaign seed 183 at f0a55400 | [A fraction raised a whole child's price.](bugs/fraction-raises-a-childs-price.md) | **Open.** |
+| `BaselineTest`'s seed 44 at f0a55400 | A false alarm. An earlier order's child had claimed the size, but the venue's record has no end for that child, and `PriceExcuses` counts only those that have one. | **Open** in the audit. The same records still fail. |
+
 ## The simulator
 
 | Check | What had changed | Verdict |
