@@ -42,6 +42,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The venue interface](venue-interface.md)
 - [Orders that outlast a venue's trouble](venue-trouble.md)
 - [What the venues cost a leader](venue-wire.md)
+- [Venues that fill fractions](fractional-venues.md)
+- [The Kalshi adapter](kalshi-adapter.md)
+- [Sharing a venue's limits among shards](shared-limits.md)
 
 ## Replication and recovery
 
@@ -64,6 +67,9 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [A successor that is ready](standby.md)
 - [Comparing replicas' states](state-hashes.md)
 - [After a start with no witness, the desk waits for every venue](waiting-for-every-venue.md)
+- [A reboot while one router is away](planned-stops.md)
+- [Moving the lead to where orders are quickest](quickest-leader.md)
+- [Zones](zones.md)
 
 ## Storage
 
@@ -83,6 +89,8 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Edits to the desk](edits.md)
 - [Reading what people write](reading-input.md)
 - [Kills and revocations without shard 0](stops-without-shard-0.md)
+- [What caps a child: the position, and the venue's cash](closing-and-cash.md)
+- [Positions are kept in the ledger](positions-in-the-ledger.md)
 
 ## HTTP, FIX, the command line and the console
 
