@@ -195,6 +195,21 @@ A further model-run reviewer, who wrote none of this, read the mends of the last
 | Kalshi's fee and the extra seeds in the campaign | As strict for the 300 seeds. **Slightly looser** for the 120 with an `enterBy`, which got no extra seeds for those that now speak Kalshi's protocol. |
 | `PriceCheck.endedShort` | As strict. For whole sizes the new condition is the old one. |
 
+## The cycle, floods and starved routers
+Another model-run reviewer, who wrote none of these changes, compared 761e8908 with 8c2546cf.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `BatchingTest` | Gaps and naps became cycles and turns, and three tests are new. | As strict. But its bounds follow the defaults, so it did not object when the longest gap grew from 2 to 3 ms, and a turn from 0.4 to 1 ms. |
+| `FloodsEndTest` | Its expected failure is unmarked, and its model gained dismissals. | As strict: the rates, the patience and the bound are the same, and an order in doubt ends only on a final answer. **The model is kinder than a real leader,** since a dismissal needs no commit, never fails, and is assumed to cost a 25th of an order. So it does not show that a real flood ends on five cores. |
+| `FloodTest`, `OrderQueueTest` | Each gained a test. | Stricter. |
+| `ThrottleTest` | Its counts follow a window that moves faster, and two tests are new. | Different by design, and as exact. **One promise is weaker:** a far leader was always given 64 orders at once, and now gets 200 a second, which is 8 at the old test's delay of 40 ms. |
+| `FailureDetectionTest`, `StarvedRouterTest` | The first only gained tests, and the second is new. | Stricter. Two of their tests failed for a while, and were met by changing the router alone. With strain turned off, two of the first's new tests fail, as they should. Neither times [the pause of a leader that is still overloaded](elections-under-load.md#what-it-costs-a-failover). |
+| The campaign's starved leader | New. `FaultRecord` counts it as a pause. | No other fault gains an excuse. It excuses what any fault does for 3 s after its start and its end, and a child that is held up meanwhile. The router still counts towards a majority, so it excuses less than a pause. The price check does not hold an order to its full size in that time. |
+| `SetupGenerator` | It draws turns in a cycle in place of a nap, and also the followers' pace and the hold of ends. | As strict. A rest can now be 1.7 ms, where a nap was at most 1. Seeds with a burst may now flood sooner, and dismiss at once. That draw and the starved leader's shift later draws, so a seed that is kept for an old bug may no longer take its old course. |
+| `lab.load` | It writes requests as bytes, once they have a connection. | Cheaper, and no kinder. It sends the same headers and bodies, and its timing, patience and repeats are unchanged. |
+| The JVM options of the load and the venues | Their hot code is optimised, and the load's compilers are no longer niced. | Cheaper, and no kinder. No older scenario's settings changed. Where all share the cores, part of a gain over 0.4.0 is theirs, and not the routers'. |
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

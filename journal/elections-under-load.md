@@ -26,3 +26,18 @@ A leader that loses power or is cut off while it is overloaded is replaced after
 Offered 40,000 orders a second on eleven crowded cores, one run had no election, and no follower gave up a leader. That run's clients dropped what was a second old, so it is not the same run as above.
 In the simulator a calm leader that loses power is still replaced within 50 ms, and a blocked one within 300.
 On six crowded cores, one run each of `failover` at 300 orders a second had gaps of 142 ms without an acknowledgement and 170 without a child, where 0.4.0 had 80 and 114.
+
+## What it costs a failover
+`failover` had [longer gaps than 0.4.0](cycle.md#beside-040) on a crowded machine, and its last fault is a pause. The followers keep the strain that the leader last reported, so a leader that is short of CPU and then stops is borne with for up to 2 s.
+
+A reviewer measured this in the simulator, with three replicas and one run for each cell. For 5 s the leader's threads waited a random time after each turn, and then it was paused or killed. The figures are the milliseconds until a new term.
+
+| Longest wait after a turn, ms | 0 | 20 | 30 | 50 | 80 |
+|---|--:|--:|--:|--:|--:|
+| Paused | 79 | 87 | 79 | 1,525 | 2,020 |
+| Paused, with strain turned off | 79 | 87 | 67 | 61 | 114 |
+| Killed, either way | 2 | 2 | 2 | 2 | 2 |
+
+A kill closes the links, so it is noticed as before. A machine that loses power closes none, and should be like the pause.
+Strain adds up three times every lateness past 20 ms, so many short waits earn far more patience than any of them needs. Bounding it by a few times the longest recent stall is the next thing to try.
+This is a likely cause of the longer gaps, but those runs were not traced.
