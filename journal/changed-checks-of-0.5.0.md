@@ -65,7 +65,7 @@ The reviewer then spoiled the router in five ways, and gave the same records to 
 | Test | What had changed | Verdict |
 |---|---|---|
 | `PriceCheckTest` | One finding went, and four cases now start their child 190 or 200 ms earlier. | Different by design: those claims are now firm, so the cases use claims that have lapsed. Each new excuse has a near miss. |
-| `SharedLevelTest`, the set-up of six cases | The level now shrinks first. | As strict. Only a level that has shrunk is in doubt, and the assertions are the same. |
+| `SharedLevelTest`, the set-up of several cases | The level now shrinks first. | As strict. Only a level that has shrunk is in doubt, and the assertions are the same. |
 | `SharedLevelTest`, a move's claim and an earlier order's second try | The later order no longer waits if it has dearer size to take. | Different by design, and as exact. An expected failure now passes. |
 | `doubtsOverLaterChildrenDoNotKeepAnOrderWaiting` | It expected 0.51, and now 0.50. | Right. Its first form required the wrong answer of seed 44160060. |
 | `RoutingTest` | It waits 5 ms before the refill. | Its assertions are the same, but it no longer covers a refill that shows at once, while the earlier order is still waiting. |

@@ -13,3 +13,6 @@ A gets a child for 51 at 0.59. In a still market that costs 3.5 cents more than 
 
 **A possible fix,** not tried: `Planner.split` already gives up a fraction if the order then fills more. It could also do so whenever the fraction's other part would need a dearer level than whole contracts do.
 `FractionsTest.theFractionThatIsLeftGoesToTheVenueThatTradesIt` expects the present split, and would change.
+
+**A few whole contracts do the same.** `./crossvenue sim scenarios/sick-venue.yaml --seed 52002` fails its audit at `d86e5b42`. The last 7 contracts of a buy were cheaper on elm's next level than on alder, whose fee rounds up.
+So elm's child for 984 got that level's price. Some of the better level had gone, and 246 traded there, for 11 cents more than on alder. The fix above would not cover this case.
