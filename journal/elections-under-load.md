@@ -28,7 +28,7 @@ In the simulator a calm leader that loses power is still replaced within 50 ms, 
 On six crowded cores, one run each of `failover` at 300 orders a second had gaps of 142 ms without an acknowledgement and 170 without a child, where 0.4.0 had 80 and 114.
 
 ## What it costs a failover
-`failover` had [longer gaps than 0.4.0](cycle.md#beside-040) on a crowded machine, and its last fault is a pause. The followers keep the strain that the leader last reported, so a leader that is short of CPU and then stops is borne with for up to 2 s.
+`failover` had [longer gaps than 0.4.0](cycle.md#beside-040) on a crowded machine. On real processes, even its kills were noticed by missing heartbeats. The followers keep the strain that the leader last reported, so a leader that is short of CPU and then stops is borne with for up to 2 s.
 
 A reviewer measured this in the simulator, with three replicas and one run for each cell. For 5 s the leader's threads waited a random time after each turn, and then it was paused or killed. The figures are the milliseconds until a new term.
 
@@ -38,6 +38,9 @@ A reviewer measured this in the simulator, with three replicas and one run for e
 | Paused, with strain turned off | 79 | 87 | 67 | 61 | 114 |
 | Killed, either way | 2 | 2 | 2 | 2 | 2 |
 
-A kill closes the links, so it is noticed as before. A machine that loses power closes none, and should be like the pause.
+A simulated kill closes the links at once, so it is noticed as before. A machine that loses power closes none, and should be like the pause.
 Strain adds up three times every lateness past 20 ms, so many short waits earn far more patience than any of them needs. Bounding it by a few times the longest recent stall is the next thing to try.
 This is a likely cause of the longer gaps, but those runs were not traced.
+
+Strain is not the only cause. One pair of `failover` on nine calmer cores, with seed 88205, had gaps of 71 ms without an acknowledgement and 128 without a child at `ab82d007`, against 0.4.0's 53 and 79.
+Each election took 4 to 14 ms, against 5. The new leader's logon to one venue, fir, then took 42 to 47 ms, against 20 to 38. The compiler's new options may throw code away at a takeover, but that was not tested.
