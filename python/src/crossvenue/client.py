@@ -11,7 +11,7 @@ from datetime import datetime, timedelta
 from typing import Self, TypedDict, Unpack
 from urllib.parse import quote
 
-from .errors import OutcomeUnknown, Refused
+from .errors import CrossvenueError, OutcomeUnknown, Refused
 from .lease import keep_renewing
 from .models import Book, Json, Order, Outcome, Price, Side, Size, TimeInForce
 from .repeats import Repeater
@@ -74,7 +74,9 @@ class Client:
         except BaseException:
             await self._routers.close()
             raise
-        self._tasks = [asyncio.create_task(self._routers.watch()), asyncio.create_task(self._follow(stream))]
+        self._tasks = list(
+            map(asyncio.create_task, (self._routers.watch(), self._follow(stream), self._settle_doubts()))
+        )
         return self
 
     async def __aexit__(self, *exception: object) -> None:
@@ -152,8 +154,8 @@ class Client:
         return self._read(await self.get(_path("orders", order_id)))
 
     def latest(self, order: Order) -> Order:
-        """The newest state of this order that the client has heard of. It asks no router."""
-        return self._newest.merge(order)
+        """The newest state of this order that the client has heard of. It waits for no router."""
+        return self._newest.merge(order, from_router=False)
 
     async def finished(self, order: Order) -> Order:
         """Waits until the order is final."""
@@ -201,6 +203,17 @@ class Client:
 
     def _read(self, raw: Json) -> Order:
         return self._newest.merge(Order.read(raw))
+
+    async def _settle_doubts(self) -> None:
+        while True:
+            order_id = await self._newest.doubts.get()
+            try:
+                await self.order(order_id)
+            except CrossvenueError as error:
+                if isinstance(error, OutcomeUnknown) or (400 <= error.status < 500 and error.status != 429):
+                    self._newest.drop(order_id, error)
+                else:
+                    self._newest.doubts.put_nowait(order_id)
 
     async def _follow(self, stream: OrderStream) -> None:
         while True:

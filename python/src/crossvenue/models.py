@@ -59,6 +59,7 @@ class Order:
     average_net_price: Decimal | None
     fills: tuple[Trade, ...]
     corrections: tuple[Trade, ...]
+    created_at: datetime
     version: int
     raw: Json = field(repr=False, compare=False)
 
@@ -84,6 +85,7 @@ class Order:
             average_net_price=_decimal_if_any(raw["traded"]["averageNetPrice"]),
             fills=tuple(map(Trade.read, raw["fills"])),
             corrections=tuple(map(Trade.read, raw["corrections"])),
+            created_at=datetime.fromisoformat(raw["createdAt"]),
             version=raw["version"],
             raw=raw,
         )

@@ -10,7 +10,7 @@ import aiohttp
 from .errors import Refused, StreamGap
 from .models import Book, Json, Order
 from .routers import Routers, parse
-from .versions import NewestOrders
+from .versions import NewestOrders, ToldVersions
 
 SILENCE_SECONDS = 4.0
 STALE_SECONDS = 3.0
@@ -60,24 +60,27 @@ class OrderStream:
         self._routers = routers
         self._newest = newest
         self._path = path
-        self._told = NewestOrders()
+        self._told = ToldVersions()
         self._raised_gaps: set[int] = set()
 
     async def __aiter__(self) -> AsyncGenerator[Order, None]:
         def query() -> dict[str, str]:
+            self._told.catching_up = True
             return {"heartbeat": "true", "live": "true", "cursor": self.cursor}
 
         async with aclosing(messages(self._routers, self._path, query)) as stream:
             async for message in stream:
                 if "orderId" in message:
-                    order = self._newest.merge(Order.read(message))
+                    received = Order.read(message)
+                    order = self._newest.merge(received)
                     if self._told.is_news(order):
                         yield order
-                        self._told.merge(order)
+                    self._told.note(order, received)
                 elif "gap" in message and message["shard"] not in self._raised_gaps:
                     self._raised_gaps.add(message["shard"])
                     raise StreamGap(message["shard"])
                 elif "live" in message:
+                    self._told.catching_up = False
                     self._raised_gaps.clear()
                 self.cursor = message["cursor"]
 

@@ -1,44 +1,97 @@
 """An answer can be ahead of the stream or behind it, so of two copies of an order the higher version counts."""
 
 import asyncio
-from collections import OrderedDict
+import weakref
+from collections import deque
+from dataclasses import dataclass
+from datetime import UTC, datetime
 
 from .models import Order
 
 FINISHED_MAX = 10_000
 
 
+@dataclass
+class _Successor:
+    """Every outdated copy of an order keeps this alive, and through it the newest copy."""
+
+    order: Order
+
+
 class NewestOrders:
-    """Keeps every open order that it is shown, and those that finished last."""
+    """Knows every open order, those that finished last, and any other of which the program still has a copy."""
 
     def __init__(self) -> None:
+        self.doubts: asyncio.Queue[str] = asyncio.Queue()
+        """The ids of orders that look open, but whose end the stream may have told long ago. A router must be asked."""
+        self._newest: weakref.WeakValueDictionary[str, Order] = weakref.WeakValueDictionary()
+        self._successors: weakref.WeakValueDictionary[str, _Successor] = weakref.WeakValueDictionary()
         self._open: dict[str, Order] = {}
-        self._finished: OrderedDict[str, Order] = OrderedDict()
+        self._finished: deque[Order] = deque()
+        self._forgotten_entered_by = datetime.min.replace(tzinfo=UTC)
         self._ends: dict[str, asyncio.Future[Order]] = {}
 
-    def is_news(self, order: Order) -> bool:
-        known = self._open.get(order.id) or self._finished.get(order.id)
-        return known is None or known.version < order.version
-
-    def merge(self, order: Order) -> Order:
-        """Returns the newest copy of this order."""
-        if not self.is_news(order):
-            return self._open.get(order.id) or self._finished[order.id]
+    def merge(self, order: Order, *, from_router: bool = True) -> Order:
+        """Returns the newest copy of this order. A copy that no router has just sent may be of any age."""
+        known = self._newest.get(order.id)
+        if known and known.version >= order.version:
+            return known
+        if known:
+            successor = self._successors.setdefault(order.id, _Successor(order))
+            successor.order = order
+            weakref.finalize(known, lambda kept: None, successor)
+        elif not order.final and (not from_router or order.created_at <= self._forgotten_entered_by):
+            self.doubts.put_nowait(order.id)
+        self._newest[order.id] = order
         if order.final:
-            self._open.pop(order.id, None)
-            self._finished[order.id] = order
-            if end := self._ends.pop(order.id, None):
-                end.set_result(order)
-            if len(self._finished) > FINISHED_MAX:
-                self._finished.popitem(last=False)
+            self._finish(order)
         else:
             self._open[order.id] = order
         return order
 
     async def finished(self, order: Order) -> Order:
-        order = self.merge(order)
+        order = self.merge(order, from_router=False)
         return order if order.final else await asyncio.shield(self._ends.setdefault(order.id, asyncio.Future()))
+
+    def drop(self, order_id: str, error: Exception) -> None:
+        """Gives up an open order that the routers will not show."""
+        if self._open.pop(order_id, None):
+            del self._newest[order_id]
+        if end := self._ends.pop(order_id, None):
+            end.set_exception(error)
 
     def fail_waiters(self, error: Exception) -> None:
         while self._ends:
             self._ends.popitem()[1].set_exception(error)
+
+    def _finish(self, order: Order) -> None:
+        self._open.pop(order.id, None)
+        self._finished.append(order)
+        if end := self._ends.pop(order.id, None):
+            end.set_result(order)
+        if len(self._finished) > FINISHED_MAX:
+            self._forgotten_entered_by = max(self._forgotten_entered_by, self._finished.popleft().created_at)
+
+
+class ToldVersions:
+    """What one stream has told its reader, so that it tells no state twice."""
+
+    CATCH_UP_MAX = 1_000_000
+
+    def __init__(self) -> None:
+        self.catching_up = True
+        """A catch-up that is cut short begins again, so more is remembered until one has ended."""
+        self._versions: dict[str, int] = {}
+        self._ended: deque[str] = deque()
+
+    def is_news(self, order: Order) -> bool:
+        return self._versions.get(order.id, -1) < order.version
+
+    def note(self, told: Order, received: Order) -> None:
+        """`told` may be ahead of the stream, whose older copies keep coming until one that it `received` is final."""
+        if self.is_news(told):
+            self._versions[told.id] = told.version
+        if received.final:
+            self._ended.append(told.id)
+        while len(self._ended) > (self.CATCH_UP_MAX if self.catching_up else FINISHED_MAX):
+            self._versions.pop(self._ended.popleft(), None)

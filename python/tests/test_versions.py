@@ -1,0 +1,136 @@
+"""What the client knows of an order once many later ones have finished, from a scripted router."""
+
+import asyncio
+import weakref
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from crossvenue import Client, Order, Refused, StandingOrder
+from crossvenue.models import Json
+from crossvenue.versions import FINISHED_MAX
+
+
+def state(name: str, status: str, version: int, day: int = 1) -> Json:
+    terms = {"contract": "C0", "side": "buy", "outcome": "yes", "size": 1, "limit": "0.5"}
+    trades = {"filled": 0, "traded": {"size": 0, "fees": "0", "averageNetPrice": None}, "fills": [], "corrections": []}
+    entry = {"orderId": name, "clientOrderId": name, "createdAt": f"2027-01-0{day}T00:00:00Z"}
+    return {**entry, **terms, **trades, "status": status, "version": version, "cursor": "1"}
+
+
+class Router:
+    """It takes each submit for the order `old`, which has filled by the time that anyone asks."""
+
+    def __init__(self) -> None:
+        self.clients_own: asyncio.Queue[web.WebSocketResponse] = asyncio.Queue()
+        self.programs_own: asyncio.Queue[web.WebSocketResponse] = asyncio.Queue()
+        self.submits = 0
+
+    async def answer(self, request: web.BaseRequest) -> web.StreamResponse:
+        if request.path == "/v1/stream":
+            socket = web.WebSocketResponse()
+            await socket.prepare(request)
+            if "cursor" in request.query:
+                (self.clients_own if request.query["cursor"] else self.programs_own).put_nowait(socket)
+            await socket.send_json({"live": True, "cursor": "1"})
+            await socket.receive()
+            return socket
+        if request.method == "POST":
+            self.submits += 1
+            return web.json_response(state("old", "working", 1))
+        if request.path == "/v1/orders/old":
+            return web.json_response(state("old", "filled", 3))
+        if request.path.startswith("/v1/orders/"):
+            return web.json_response({"code": "not-found"}, status=404)
+        return web.json_response({"serving": True, "leaderInReach": True, "time": "2027-01-01T00:00:00Z"})
+
+    async def finish_many(self, client: Client) -> None:
+        stream = aiter(client.order_stream())
+        first = asyncio.ensure_future(anext(stream))
+        self.send_many(await self.programs_own.get())
+        await first
+        while (await anext(stream)).id != "last":
+            pass
+
+    def send_many(self, socket: web.WebSocketResponse) -> None:
+        async def send() -> None:
+            for name in [*map(str, range(FINISHED_MAX)), "last"]:
+                await socket.send_json(state(name, "filled", 9, day=2))
+
+        self._sending = asyncio.create_task(send())
+
+
+@asynccontextmanager
+async def connected() -> AsyncIterator[tuple[Router, Client]]:
+    router = Router()
+    async with (
+        asyncio.timeout(30),
+        RawTestServer(router.answer) as server,
+        Client([str(server.make_url(""))], "key") as client,
+    ):
+        yield router, client
+
+
+def test_a_copy_that_the_program_kept_leads_to_the_end_and_a_standing_order_is_sent_again() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            quote = StandingOrder(client, "C0", "buy")
+            await quote.set(1, "0.5")
+            kept = quote.order
+            assert kept
+            await (await router.clients_own.get()).send_json(state("old", "filled", 3))
+            await client.finished(kept)
+            await router.finish_many(client)
+
+            assert client.latest(kept).status == "filled"
+            await quote.set(1, "0.5")
+            assert router.submits == 2
+
+    asyncio.run(trade())
+
+
+def test_an_order_that_nobody_kept_is_freed_and_a_late_answer_about_it_is_checked() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            ended = weakref.ref(await client.order("old"))
+            await router.finish_many(client)
+            assert ended() is None
+
+            late = await client.submit("C0", "buy", 1, "0.5")
+            assert (await client.finished(late)).status == "filled"
+
+    asyncio.run(trade())
+
+
+def test_a_copy_from_before_the_client_began_is_checked() -> None:
+    async def trade() -> None:
+        async with connected() as (_, client):
+            assert (await client.finished(Order.read(state("old", "working", 1)))).status == "filled"
+            for _attempt in range(2):
+                with pytest.raises(Refused, match="not-found"):
+                    await client.finished(Order.read(state("removed", "working", 1)))
+
+    asyncio.run(trade())
+
+
+def test_a_stream_that_told_an_end_early_does_not_go_back() -> None:
+    async def trade() -> None:
+        async with connected() as (router, client):
+            await client.order("old")
+            stream = aiter(client.order_stream())
+            first = asyncio.ensure_future(anext(stream))
+            socket = await router.programs_own.get()
+            await socket.send_json(state("old", "working", 1))
+            assert (await first).status == "filled"
+            router.send_many(socket)
+            while (await anext(stream)).id != "last":
+                pass
+
+            for message in state("old", "working", 2), state("old", "filled", 3), state("next", "working", 10, day=3):
+                await socket.send_json(message)
+            assert (await anext(stream)).id == "next"
+
+    asyncio.run(trade())
