@@ -56,7 +56,7 @@ final class Bench {
 
     void failNext(int calls, Refusal.Kind kind, boolean saved) {
         for (int i = 0; i < calls; i++) {
-            cluster.failures.add(new LedgerFront.Failure(kind, saved));
+            cluster.failures.add(new UnreliableFront.Failure(kind, saved));
         }
     }
 

@@ -106,7 +106,7 @@ class FuzzTest {
         for (int step = 0; step < 400; step++) {
             RawTrader alice = sessions.get(sessions.size() - 1);
             String id = "o" + (step / 25 + random.nextInt(3));
-            LedgerFront.Gate gate = random.nextBoolean() ? cluster.answers : cluster.stream;
+            UnreliableFront.Gate gate = random.nextBoolean() ? cluster.answers : cluster.stream;
             switch (random.nextInt(16)) {
                 case 0, 1 -> alice.send("D", "97=Y|11=" + id + "|" + BUY_100);
                 case 2 -> alice.send("H", "11=" + id + "|55=RAIN|54=1");

@@ -16,8 +16,6 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
-import io.crossvenue.core.gateway.VenueFunds;
-import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.DeskCommand;
@@ -40,7 +38,6 @@ import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
@@ -48,41 +45,25 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
-import io.crossvenue.core.plan.MergedBook;
-import io.crossvenue.core.plan.Quote;
-import io.crossvenue.core.position.Grouping;
-import io.crossvenue.core.position.Stakes;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.core.session.StreamPosition;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.LastWord;
-import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Cursor;
-import io.crossvenue.router.front.Front;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A cluster of one real ledger. The test plays its venues, and decides what is late, lost or refused. */
-final class LedgerFront implements Front {
+/** A cluster of one real ledger. The test plays its venues. */
+final class LedgerFront extends UnreliableFront {
     private static final Command.Checked CHECKED = new Command.Checked(0, Holding.NONE);
-
-    final Gate answers = new Gate();
-    final Gate stream = new Gate();
-    /** How the next calls fail. */
-    final Deque<Failure> failures = new ArrayDeque<>();
 
     /** The first submit of each id, saved or not, which a test may deliver late. */
     final Map<String, Terms> submitted = new HashMap<>();
@@ -97,7 +78,6 @@ final class LedgerFront implements Front {
     boolean othersReachShard0;
     List<Integer> outOfReach = List.of();
     List<Integer> leaderless = List.of();
-    boolean down;
     /** A cancel is then never saved or answered. */
     boolean losesCancels;
     /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
@@ -110,53 +90,15 @@ final class LedgerFront implements Front {
 
     boolean amendmentsTooFast;
     boolean amendmentsOverLimit;
-    /** Sessions can be neither opened nor saved. */
-    boolean sessionsDown;
-
-    /** While it is set, it picks calls that fail, that lose their answers, or that arrive after their callers gave up. */
-    SplittableRandom faults;
-
-    private final Loop loop;
     final Ledger ledger = new Ledger(new OrderIds("K", 0), this::publish);
     private final List<Follower> followers = new ArrayList<>();
     private final List<Runnable> deskListeners = new ArrayList<>();
-    private final List<Runnable> held = new ArrayList<>();
     private int executions;
-    private boolean holdsNext;
-    private boolean losesNext;
-
-    record Failure(Refusal.Kind kind, boolean saved) {}
 
     private record Follower(String trader, StreamListener listener) {}
 
-    /** Lets deliveries through at once, or holds them in order. */
-    final class Gate {
-        private final Deque<Runnable> held = new ArrayDeque<>();
-        private boolean shut;
-
-        void shut() {
-            shut = true;
-        }
-
-        void open() {
-            shut = false;
-            loop.execute(this::drain);
-        }
-
-        private void pass(Runnable delivery) {
-            held.add(delivery);
-            loop.execute(this::drain);
-        }
-
-        private void drain() {
-            while (!shut && !held.isEmpty()) {
-                held.remove().run();
-            }
-        }
-    }
-
     LedgerFront(Loop loop) {
-        this.loop = loop;
+        super(loop);
         apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
         FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
         revise(new DeskChange.Together(List.of(
@@ -256,85 +198,6 @@ final class LedgerFront implements Front {
         return new Cursor(List.of(version));
     }
 
-    /** The next submit or amendment reaches the ledger only at {@link #release}. */
-    void holdNextChange() {
-        holdsNext = true;
-    }
-
-    /** The same, and its caller is told at once that its outcome is unknown. */
-    void loseNextChange() {
-        holdsNext = true;
-        losesNext = true;
-    }
-
-    void release() {
-        held.forEach(loop::execute);
-        held.clear();
-    }
-
-    private <T> CompletableFuture<T> change(Supplier<T> work) {
-        if (!holdsNext) {
-            return call(work);
-        }
-        CompletableFuture<Boolean> released = new CompletableFuture<>();
-        held.add(() -> released.complete(true));
-        CompletableFuture<T> late = released.thenCompose(unused -> call(work));
-        boolean lost = losesNext;
-        holdsNext = false;
-        losesNext = false;
-        return lost ? CompletableFuture.failedFuture(new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, "no answer")) : late;
-    }
-
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private <T> CompletableFuture<T> call(Supplier<T> work) {
-        int fault = faults == null ? -1 : faults.nextInt(30);
-        if (fault < 0 || fault > 3) {
-            return arrive(work);
-        }
-        CompletableFuture<T> late = new CompletableFuture<>();
-        if (fault > 0) {
-            long delayNs = fault == 1 ? 0 : faults.nextLong(TimeUnit.SECONDS.toNanos(3));
-            loop.schedule(
-                    delayNs,
-                    () -> arrive(work).whenComplete((answer, failure) -> {
-                        if (failure == null) {
-                            late.complete(answer);
-                        } else {
-                            late.completeExceptionally(failure);
-                        }
-                    }));
-        }
-        if (fault < 3) {
-            late.completeExceptionally(new Refusal(
-                    fault == 0 ? Refusal.Kind.UNAVAILABLE : Refusal.Kind.OUTCOME_UNKNOWN, "the leader has changed"));
-        }
-        return late;
-    }
-
-    private <T> CompletableFuture<T> arrive(Supplier<T> work) {
-        CompletableFuture<T> future = new CompletableFuture<>();
-        Failure failure = down ? new Failure(Refusal.Kind.UNAVAILABLE, false) : failures.poll();
-        try {
-            T answer = failure == null || failure.saved() ? work.get() : null;
-            if (failure != null) {
-                throw new Refusal(failure.kind(), "the shard has no leader");
-            }
-            answers.pass(() -> future.complete(answer));
-        } catch (Refusal refusal) {
-            answers.pass(() -> future.completeExceptionally(refusal));
-        }
-        return future;
-    }
-
-    private <T> CompletableFuture<T> sessionCall(Supplier<T> work) {
-        CompletableFuture<T> future = new CompletableFuture<>();
-        loop.execute(
-                sessionsDown
-                        ? () -> future.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "no leader"))
-                        : () -> future.complete(work.get()));
-        return future;
-    }
-
     private Order find(Trader viewer, OrderRef ref) {
         Order order = ref instanceof OrderRef.ById byId
                 ? ledger.orders().byNumber(ledger.ids().number(byId.orderId()))
@@ -428,11 +291,6 @@ final class LedgerFront implements Front {
             apply(new OrderEdit.StopOrder(order.number(), Stop.TRADER, "", cancelId));
             return new Accepted(find(viewer, ref), !order.isFinal());
         });
-    }
-
-    @Override
-    public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
-        throw new AssertionError("only tests of a cluster cancel by id");
     }
 
     @Override
@@ -587,116 +445,5 @@ final class LedgerFront implements Front {
     @Override
     public boolean anyLeaderInReach() {
         return !cutOff;
-    }
-
-    @Override
-    public CompletableFuture<Page> allOpenOrders(Cursor from, int limit) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Cursor> booked() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<PositionPage> sumPositions(Grouping by, String trader, String contract) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> checkRetirement(String contract) {
-        return checkListings(List.of());
-    }
-
-    @Override
-    public CompletableFuture<?> checkListings(List<Contract> contracts) {
-        return CompletableFuture.failedFuture(new UnsupportedOperationException());
-    }
-
-    @Override
-    public CompletableFuture<Desk> change(String by, DeskChange change, Timing timing) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Order> settleByHand(
-            String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public CompletableFuture<ShardHealth> health(int shard) {
-        throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public List<ReplicaView> replicas() {
-        throw new UnsupportedOperationException();
     }
 }

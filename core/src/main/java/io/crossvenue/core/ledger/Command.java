@@ -63,7 +63,7 @@ public sealed interface Command
 
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.submit(this, "", atMicros);
+            return OrderChanges.submit(ledger, this, "", atMicros);
         }
     }
 
@@ -71,7 +71,7 @@ public sealed interface Command
     record Route(long order, Intent intent) implements Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.route(ledger.draft(order, atMicros), intent);
+            return OrderChanges.route(ledger, ledger.draft(order, atMicros), intent);
         }
     }
 
@@ -87,7 +87,7 @@ public sealed interface Command
             implements Command, ChildReport {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.report(ledger.draft(order, atMicros), this);
+            return OrderChanges.report(ledger, ledger.draft(order, atMicros), this);
         }
     }
 
@@ -103,7 +103,7 @@ public sealed interface Command
 
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.amend(ledger.draft(order, atMicros), this);
+            return OrderChanges.amend(ledger, ledger.draft(order, atMicros), this);
         }
     }
 

@@ -1,35 +1,22 @@
 package io.crossvenue.core.ledger;
 
 import io.crossvenue.core.ChangeDate;
-import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
-import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.StandingCancels;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.Stray;
-import io.crossvenue.core.desk.ContractState;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStaging;
-import io.crossvenue.core.format.RequestFormat;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.history.HistoryState;
-import io.crossvenue.core.order.Child;
-import io.crossvenue.core.order.ChildList;
-import io.crossvenue.core.order.ChildState;
-import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
-import io.crossvenue.core.order.OrderKey;
-import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.order.Timeline;
-import io.crossvenue.core.order.Trimmed;
-import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.position.Positions;
 import io.crossvenue.core.session.FixSession;
@@ -45,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A shard's replicated state. It depends on nothing but its commands, and checks each of them again, so that a bug in
  * the planner cannot reach a venue. A command that it refuses changes nothing.
+ *
+ * <p>This class holds the parts of the state. What a command does to them is in its family, or in {@link OrderChanges}.
  */
 public final class Ledger {
 
@@ -93,34 +82,7 @@ public final class Ledger {
     }
 
     public Ledger(OrderIds ids, Listener listener) {
-        this(
-                ids,
-                new LedgerState(
-                        0,
-                        0,
-                        0,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        0,
-                        null,
-                        null,
-                        List.of(),
-                        null,
-                        null,
-                        List.of(),
-                        null,
-                        LedgerRules.UP_TO_0_3,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        null,
-                        List.of(),
-                        List.of(),
-                        List.of(),
-                        PositionState.NONE),
-                listener);
+        this(ids, LedgerState.empty(), listener);
     }
 
     public Ledger(OrderIds ids, LedgerState state, Listener listener) {
@@ -424,81 +386,12 @@ public final class Ledger {
         return moves;
     }
 
-    /** The operator is empty unless one closes for the trader. */
-    boolean submit(Command.Submit submit, String operator, long atMicros) {
-        OrderKey key = submit.key();
-        Terms terms = submit.terms();
-        if (orders.byKey(key) != null) {
-            return false;
-        }
-        requireFresh(submit.checked());
-        requireInTime(terms);
-        long enterBy = terms.options().deadlineMicros();
-        if (enterBy != 0 && enterBy < atMicros) {
-            // Not yet a final refusal, since a later leader's stamps may be earlier than this one.
-            throw new Refusal(Kind.UNAVAILABLE, "enterBy has passed; repeat the submit for a final answer");
-        }
-        cancels.checkSubmit(key, terms, atMicros);
-        RiskCheck.enterBy(desk().limitsOf(key.trader()), terms, atMicros);
-        ContractState.requireOpen(desk(), key.contract(), atMicros);
-        RiskCheck.order(this, key, terms, submit.checked().holding(), 0, !operator.isEmpty());
-        if (terms.expiredAt(atMicros)) {
-            throw new Refusal(RefusalCode.EXPIRED, "expireAt is in the past");
-        }
-        long number = ++lastNumber;
-        put(new Order(
-                submit.tagged() ? ids.of(number, key) : ids.of(number),
-                number,
-                SharedNames.of(desk(), key),
-                terms,
-                terms,
-                List.of(),
-                null,
-                null,
-                false,
-                desk().limitsOf(key.trader()).childrenCap(),
-                Status.WORKING,
-                List.of(),
-                List.of(),
-                terms.immediate() ? submit.arrival() : RequestFormat.packed(submit.arrival()),
-                operator.isEmpty() ? List.of() : List.of(new Note(atMicros, operator, "entered for the trader")),
-                atMicros,
-                atMicros,
-                version + 1,
-                List.of(),
-                null,
-                null,
-                submit.keepsTimeline() ? Timeline.from(version + 1) : Timeline.NONE,
-                List.of(),
-                Trimmed.NONE,
-                ChangeDate.NONE,
-                submit.decidedAtMicros()));
-        return true;
+    long nextNumber() {
+        return ++lastNumber;
     }
 
-    boolean route(OrderDraft draft, Intent intent) {
-        RiskCheck.intent(this, draft.old, intent, draft.atMicros);
-        String id = OrderIds.child(draft.old.id(), draft.old.childCount() + 1);
-        Intent kept = intent.resting() ? SharedNames.of(desk(), draft.old.key().contract(), intent) : intent;
-        draft.children = ChildList.plus(
-                draft.children, new Child(id, kept, ChildState.PENDING, 0, 0, draft.atMicros, 0, 0, 0, ""));
-        Order order = draft.build();
-        Invariant.check(order.reserved() <= order.terms().size(), "a parent could overfill");
-        put(order);
+    void accepted(Order order) {
         listener.accepted(order);
-        return true;
-    }
-
-    boolean report(OrderDraft draft, Command.Report report) {
-        Child child = draft.child(report.childId());
-        ReportMerge merge =
-                new ReportMerge(draft, child, report, rules.atLeast(LedgerRules.FROM_0_4) && !child.settledByHand());
-        // Only older logs have reports about final orders, and there the alert alone holds the truth.
-        boolean changed = merge.apply() && !draft.old.isFinal() && save(draft);
-        String how = merge.contradiction().isEmpty()
-                ? ReportMerge.repricedPastLimit(this, draft, report)
-                : merge.contradiction();
-        return how.isEmpty() ? changed : quarantine(child.venue(), child.id(), how, draft.atMicros);
     }
 
     boolean quarantine(String venue, String childId, String how, long atMicros) {
@@ -507,15 +400,6 @@ public final class Ledger {
         alert(alert);
         listener.rulesChanged();
         return true;
-    }
-
-    boolean amend(OrderDraft draft, Command.Amend amend) {
-        if (orders.byKey(draft.old.keyOf(amend.amendment())) != null && draft.amendments.contains(amend.amendment())) {
-            return false;
-        }
-        requireFresh(amend.checked());
-        Interventions.amend(this, draft, amend);
-        return save(draft);
     }
 
     /** An order evicted since the archive was asked would be in neither place, and its repeat would trade again. */

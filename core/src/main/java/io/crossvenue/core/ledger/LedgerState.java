@@ -62,6 +62,34 @@ public record LedgerState(
         sessions = Objects.requireNonNullElse(sessions, List.of());
     }
 
+    static LedgerState empty() {
+        return new LedgerState(
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                List.of(),
+                0,
+                null,
+                null,
+                List.of(),
+                null,
+                null,
+                List.of(),
+                null,
+                LedgerRules.UP_TO_0_3,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                List.of(),
+                List.of(),
+                List.of(),
+                PositionState.NONE);
+    }
+
     public LedgerState with(List<Order> others) {
         return with(others, positions);
     }

@@ -55,7 +55,7 @@ public sealed interface PositionCommand extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             Refusal.require(submit.terms().options().reduceOnly(), "an order for another trader must be reduceOnly");
-            return ledger.submit(submit, operator, atMicros);
+            return OrderChanges.submit(ledger, submit, operator, atMicros);
         }
     }
 }
