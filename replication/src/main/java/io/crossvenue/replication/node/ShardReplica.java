@@ -7,15 +7,11 @@ import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.StateMachine;
-import io.crossvenue.replication.copy.CopyClient;
 import io.crossvenue.replication.copy.CopyServer;
 import io.crossvenue.replication.log.DiskWorker;
 import io.crossvenue.replication.log.DurableLog;
-import io.crossvenue.replication.log.HardState;
 import io.crossvenue.replication.log.LogBatch;
 import io.crossvenue.replication.log.LogFolder;
-import io.crossvenue.replication.log.ReplicaCopy;
-import io.crossvenue.replication.log.StoredLog;
 import io.crossvenue.replication.log.Witness;
 import io.crossvenue.replication.peer.PeerPort;
 import io.crossvenue.replication.placement.Rivals;
@@ -24,7 +20,6 @@ import io.crossvenue.replication.raft.RaftReplica;
 import io.crossvenue.replication.recovery.Bequests;
 import io.crossvenue.replication.recovery.DurableState;
 import io.crossvenue.replication.recovery.Heir;
-import io.crossvenue.replication.recovery.Inheritance;
 import io.crossvenue.replication.recovery.Recovery;
 import io.crossvenue.replication.recovery.RecoveryRequest;
 import io.crossvenue.replication.recovery.RecoveryResponder;
@@ -33,20 +28,17 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A replica from its start: reads the disk, recovers unless a witness vouches for it, and then joins Raft. */
-final class ShardReplica implements Replica, AutoCloseable {
+/** A replica in and out of Raft. It joins once {@link ReplicaStart} allows, and leaves when it moves or must recover. */
+final class ShardReplica implements Replica, ReplicaStart.Starting, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ShardReplica.class);
     private static final int ENTRY_BYTES_MAX = 16 << 20;
-    private static final String FINISHED_ORDERS = "the finished orders to be copied";
 
     private final ReplicaGroup group;
     private final PeerPort port;
@@ -57,23 +49,16 @@ final class ShardReplica implements Replica, AutoCloseable {
     private final BooleanSupplier cold;
     private final LongConsumer syncTimes;
     private final DiskWorker diskWorker;
-    private final CopyClient copies;
+    private final ReplicaStart start;
     private final Bequests bequests;
     private final WitnessDeposits deposits;
-    private String waitingFor = "its log to be read";
-    private boolean machineIsUsed;
-    private boolean stopped;
+
     private long declaredLoss;
-    /** Rises when a start or a recovery is given up, so that nothing which was under way for it goes on. */
-    private final AtomicInteger attempt = new AtomicInteger();
 
     private @Nullable RecoveryResponder responder;
-    private @Nullable Inheritance inheritance;
-    private @Nullable Recovery recovery;
+
     private @Nullable DurableLog log;
     private @Nullable RaftReplica raft;
-
-    private record Found(StoredLog stored, Witness.@Nullable Testimony testimony) {}
 
     ShardReplica(
             ReplicaGroup group,
@@ -95,13 +80,14 @@ final class ShardReplica implements Replica, AutoCloseable {
         this.deposits = new WitnessDeposits(group, port, witness);
         this.bequests = new Bequests(group, port, witness);
         this.diskWorker = new DiskWorker(group.host(), group.loop(), "files-" + group.shard());
-        this.copies = new CopyClient(group, port, folder.format(), diskWorker);
+        this.start =
+                new ReplicaStart(group, port, rivals, folder, witness, machine, diskWorker, bequests, deposits, this);
     }
 
     void start() {
         CopyServer.serve(group, port, folder, diskWorker);
         deposits.serve();
-        load();
+        start.load();
         port.placement().follow(group.loop(), placement -> place(placement.shard(group.shard())));
     }
 
@@ -124,7 +110,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (raft != null) {
             leaveRaft(() -> {});
         } else if (log == null) {
-            loadAfresh();
+            start.loadAfresh();
         }
         group.place(newer);
     }
@@ -138,41 +124,9 @@ final class ShardReplica implements Replica, AutoCloseable {
             if (raft != null) {
                 startAgain("other routers have gone on with another history", () -> {});
             } else if (log == null && group.rank() >= 0) {
-                loadAfresh();
+                start.loadAfresh();
             }
         });
-    }
-
-    private void loadAfresh() {
-        attempt.incrementAndGet();
-        giveUpJoining();
-        group.loop().execute(ifCurrent(this::load));
-    }
-
-    private void giveUpJoining() {
-        stopServingPeers();
-        stopInheriting();
-        if (recovery != null) {
-            recovery.abandon();
-            recovery = null;
-        }
-    }
-
-    private void stopInheriting() {
-        deposits.stopAsking();
-        if (inheritance != null) {
-            inheritance.abandon();
-            inheritance = null;
-        }
-    }
-
-    private Runnable ifCurrent(Runnable task) {
-        int began = attempt.get();
-        return () -> {
-            if (attempt.get() == began) {
-                task.run();
-            }
-        };
     }
 
     /** Any thread may call it. */
@@ -187,53 +141,6 @@ final class ShardReplica implements Replica, AutoCloseable {
                 raft.processSilent(router, forNs);
             }
         });
-    }
-
-    private void load() {
-        if (stopped) {
-            waitingFor = "nothing; this router is stopping";
-            return;
-        }
-        if (group.rank() < 0) {
-            LOG.info("Shard {}: its replica has moved from this router", group.shard());
-            group.count(ReplicationEvent.REPLICA_MOVED_AWAY);
-            waitingFor = "nothing; it has moved to another router";
-            machine.restore(new byte[0]);
-            bequeathFolder();
-            return;
-        }
-        Optional<String> obstacle = port.isAskingEarlierRouters()
-                ? Optional.of("word of whether the earlier routers were restored")
-                : rivals.waitingFor(group.shard());
-        if (obstacle.isPresent()) {
-            waitingFor = obstacle.get();
-            group.loop().schedule(group.beatNs(), ifCurrent(this::load));
-            return;
-        }
-        waitingFor = "its log to be read";
-        boolean hasPeers = !group.others().isEmpty();
-        onDisk(
-                () -> new Found(
-                        folder.load(hasPeers, () -> group.count(ReplicationEvent.TORN_TAIL_CUT)), witness.read()),
-                this::judge);
-    }
-
-    /** A replica that was still starting when it moved away has only its folder to give. */
-    private void bequeathFolder() {
-        if (bequests.isDue()) {
-            onDisk(() -> folder.load(true, () -> {}), stored -> {
-                bequests.leave(stored);
-                bequests.offerAsLeaver();
-            });
-        }
-    }
-
-    /** Work that failed is tried again later, and must not touch the folder once a later attempt has it. */
-    private <T> void onDisk(Supplier<T> work, Consumer<T> then) {
-        int began = attempt.get();
-        diskWorker.get(
-                () -> attempt.get() == began ? Optional.of(work.get()) : Optional.<T>empty(),
-                result -> result.filter(done -> attempt.get() == began).ifPresent(then));
     }
 
     @Override
@@ -289,6 +196,11 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
+    public boolean handOverToFitter() {
+        return raft != null && raft.handOverToFitter();
+    }
+
+    @Override
     public void rebuild(String why) {
         RaftReplica distrusted = raft;
         group.loop().execute(() -> {
@@ -299,12 +211,8 @@ final class ShardReplica implements Replica, AutoCloseable {
     }
 
     @Override
-    public boolean handOverToFitter() {
-        return raft != null && raft.handOverToFitter();
-    }
-
-    @Override
     public void vouchWithout(int router) {
+        Recovery recovery = start.recovery();
         if (recovery != null) {
             recovery.vouchWithout(router);
         }
@@ -330,12 +238,8 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (raft != null) {
             return raft.status();
         }
-        String step = waitingFor.isEmpty() && recovery != null ? recovery.waitingFor() : waitingFor;
-        if (step.equals(FINISHED_ORDERS) && !machine.waitingFor().isEmpty()) {
-            step = machine.waitingFor();
-        }
         String trouble = log == null ? diskWorker.trouble() : log.trouble();
-        return new ReplicaStatus("recovering", 0, -1, 0, false, trouble.isEmpty() ? step : trouble);
+        return new ReplicaStatus("recovering", 0, -1, 0, false, trouble.isEmpty() ? start.waitingFor() : trouble);
     }
 
     @Override
@@ -343,44 +247,6 @@ final class ShardReplica implements Replica, AutoCloseable {
         witness.close();
         if (log != null) {
             log.close();
-        }
-    }
-
-    private void judge(Found found) {
-        StoredLog stored = found.stored;
-        if (found.testimony != null && found.testimony.vouchesFor(stored, group.rank())) {
-            group.count(ReplicationEvent.REJOINED_ON_WITNESS);
-            ReplicaCopy copy = withSnapshotTerm(stored.copy());
-            install(copy, stored, serial -> {
-                join(copy.log(), serial);
-                servePeers();
-            });
-            return;
-        }
-        Heir heir = Heir.notedBy(witness);
-        if (heir != null && isNewcomer(heir, found)) {
-            waitingFor = "the log of the shard's former replicas";
-            inheritance = new Inheritance(group, port, copies, heir, copy -> inherited(copy, stored));
-            inheritance.start(() -> recover(found));
-        } else {
-            recover(found);
-            deposits.askBack(testimony -> witnessReturned(testimony, stored));
-        }
-    }
-
-    private void witnessReturned(Witness.Testimony testimony, StoredLog stored) {
-        if (recovery != null
-                && !recovery.hasSpoken()
-                && !witness.isLasting()
-                && testimony.vouchesFor(stored, group.rank())) {
-            LOG.info("Shard {}: a peer has kept its witness, which vouches for its disk", group.shard());
-            group.count(ReplicationEvent.WITNESS_RETURNED);
-            attempt.incrementAndGet();
-            giveUpJoining();
-            waitingFor = "its log to be read";
-            // On the loop, so that a late write cannot undo the retirement of this life.
-            witness.write(testimony);
-            load();
         }
     }
 
@@ -392,8 +258,7 @@ final class ShardReplica implements Replica, AutoCloseable {
                         .filter(keeper -> raft != null && !group.placement().isMoving())
                         .ifPresentOrElse(
                                 keeper -> {
-                                    attempt.incrementAndGet();
-                                    stopped = true;
+                                    start.stop();
                                     leaveRaft(
                                             () -> {}, last -> deposits.leave(keeper, last, () -> done.complete(null)));
                                 },
@@ -401,83 +266,14 @@ final class ShardReplica implements Replica, AutoCloseable {
         return done;
     }
 
-    private boolean isNewcomer(Heir heir, Found found) {
-        return heir.epoch() == group.placement().epoch()
-                && found.testimony == null
-                && group.placement().joining().contains(group.self());
-    }
-
-    private void recover(Found found) {
-        LOG.info("Shard {}: asking its other replicas before it joins, because {}", group.shard(), suspicion(found));
-        newRecovery(found.stored, found.stored).start();
-    }
-
-    /** It may come late, while a recovery waits for a replica that is down. */
-    private void inherited(ReplicaCopy copy, StoredLog before) {
-        if (recovery == null || !recovery.hasSpoken()) {
-            giveUpJoining();
-            newRecovery(new StoredLog(copy, 0, StoredLog.Condition.INTACT), before)
-                    .carryOn();
-        }
-    }
-
-    private Recovery newRecovery(StoredLog own, StoredLog onDisk) {
-        waitingFor = "";
-        Recovery begun = new Recovery(group, port, copies, own, witness, copy -> recovered(copy, onDisk));
-        recovery = begun;
-        servePeers();
-        return begun;
-    }
-
-    private String suspicion(Found found) {
-        if (found.stored.condition() == StoredLog.Condition.EMPTY) {
-            return "its folder is empty";
-        } else if (found.stored.condition() == StoredLog.Condition.DAMAGED) {
-            group.count(ReplicationEvent.LOG_DAMAGED);
-            return "its files are damaged";
-        } else if (found.testimony == null) {
-            return "this is its first start since the machine's";
-        }
-        group.count(ReplicationEvent.DISK_BEHIND_WITNESS);
-        return "its disk is not as it last left it";
-    }
-
-    /** A snapshot can reach the disk before its term does. No vote left in that term, and none needs to. */
-    private ReplicaCopy withSnapshotTerm(ReplicaCopy copy) {
-        HardState hardState = copy.log().hardState();
-        int term = copy.log().last().term();
-        return term > hardState.term() ? copy.with(hardState.withVote(term, group.self())) : copy;
-    }
-
-    private void recovered(ReplicaCopy copy, StoredLog before) {
-        stopInheriting();
-        install(copy, before, serial -> {
-            waitingFor = FINISHED_ORDERS;
-            Runnable joinNow = ifCurrent(
-                    () -> join(copy.log().with(Objects.requireNonNull(recovery).hardState()), serial));
-            machine.completeRecovery(() -> group.loop().execute(joinNow));
-        });
-    }
-
-    private void install(ReplicaCopy copy, StoredLog before, Consumer<Long> then) {
-        waitingFor = "its log to be written";
-        onDisk(() -> folder.install(copy, before.serial()), serial -> {
-            if (copy.snapshot().exists() || machineIsUsed) {
-                machine.restore(copy.snapshot().state());
-            }
-            machineIsUsed = true;
-            then.accept(serial);
-        });
-    }
-
     /** The log's first write is what makes the witness. */
-    private void join(LogBatch installed, long serial) {
+    @Override
+    public void join(LogBatch installed, long serial, @Nullable Recovery recovery) {
         declaredLoss = recovery == null ? 0 : recovery.declaredLoss();
         if (recovery != null) {
             bequests.beginLife();
         }
         bequests.offerAsVoter(this::tellState);
-        recovery = null;
         log = new DurableLog(group, folder, diskWorker, witness, installed, serial);
         log.onSyncTimed(syncTimes);
         // Until the witness exists the replica has promised nothing, so after a restart it may inherit again.
@@ -508,7 +304,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         RaftReplica leaving = Objects.requireNonNull(raft);
         DurableLog written = Objects.requireNonNull(log);
         raft = null;
-        waitingFor = "its log to be read";
+        start.awaitLog();
         leaving.stop();
         stopServingPeers();
         // In a later turn, when the group has its new placement.
@@ -522,15 +318,17 @@ final class ShardReplica implements Replica, AutoCloseable {
                 bequests.leave(DurableState.of(written));
                 bequests.offerAsLeaver();
             }
-            diskWorker.run(onDisk, ifCurrent(this::load));
+            start.loadAfter(onDisk);
         }));
     }
 
-    private void servePeers() {
+    @Override
+    public void servePeers() {
         responder = RecoveryResponder.serve(group, port, this::answer);
     }
 
-    private void stopServingPeers() {
+    @Override
+    public void stopServingPeers() {
         if (responder != null) {
             responder.close();
             responder = null;
@@ -541,6 +339,7 @@ final class ShardReplica implements Replica, AutoCloseable {
         if (question.claim() > 0) {
             WitnessDeposits.dropAll(group, witness);
         }
+        Recovery recovery = start.recovery();
         if (recovery != null) {
             recovery.answer(router, question, reply);
         } else if (raft != null && log != null) {
