@@ -18,8 +18,16 @@ The third row shows that no design lets B both restart beside C alone and reboot
 That gives up one case: B starts beside C, and A has gone. The shard then waits for A, or for a vouch, where 0.4.0 traded.
 
 That case is not rare. Whoever stops a whole cluster, as for an upgrade, stops C, then B, then A. If A then fails to start, the loss of one machine needs an operator.
-The way round the third row is to know whether a reboot follows. So a router that systemd runs asks it, and keeps its witness unless the machine is shutting down. It then moves only a witness that would have been lost.
-The price is that `systemctl stop` and a later reboot need a recovery, as in 0.4.0. Elsewhere there is no telling, and the witness is moved, since a container's restart usually loses it too.
+The way round the third row is to know whether a reboot follows, and to move only a witness that would be lost anyway. No stop is then worse than in 0.4.0.
+`RebootSigns` asks systemd and the run level, and sees whether the router is the first process of a container with its own `/dev/shm`. An operator who stops the router first can say so with a file.
+
+| When nothing tells | Verdict |
+|---|---|
+| Move the witness | Built first. After a stop of all outside systemd, the loss of one machine needed an operator. |
+| Move it for ten minutes, after which B's own counts again | The desk stays shut for those minutes, and a paused machine's clock would decide safety. Not built. |
+| **Keep it** | Chosen. A stop with a later, unannounced reboot needs a recovery, as in 0.4.0. |
+
+The file was tried on real processes. A stand-in gave systemd's answers. No real shutdown or container was at hand.
 
 ## Why it is sound
 A witness is sound if its life has made no promise beyond the write that it names. We show that at most one usable copy exists, and that its life promises nothing while a peer has it.

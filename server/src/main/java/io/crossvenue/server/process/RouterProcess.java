@@ -69,8 +69,8 @@ public final class RouterProcess implements AutoCloseable {
     }
 
     /** A router that leaves a witness with a peer depends on that peer, so it keeps one that no reboot is about to erase. */
-    private static void depositWitnesses(Router router) {
-        if (!Systemd.machineStaysUp()) {
+    private static void depositWitnesses(Router router, Path witnessDir) {
+        if (RebootSigns.any(witnessDir)) {
             router.depositWitnesses()
                     .completeOnTimeout(null, SECOND_NS, TimeUnit.NANOSECONDS)
                     .join();
@@ -92,7 +92,7 @@ public final class RouterProcess implements AutoCloseable {
         Router router = new Router(host, settings, Tactics.STANDARD, this::openStore);
         stops.addLast(router::close);
         // Once the traders have left, since it ends this router's votes.
-        stops.push(() -> depositWitnesses(router));
+        stops.push(() -> depositWitnesses(router, config.witnessDir()));
         router.setCold(true);
         rehearsal.whenWarm(() -> router.setCold(false));
         Metrics metrics = new Metrics(host::counts);
