@@ -20,7 +20,7 @@ At first only the shards' timers counted, and in the simulator a starved leader 
 A slow leader also handed over to a router that was just as starved. It now passes over routers that are strained.
 
 ## The price
-A leader that loses power or is cut off while it is overloaded is replaced after up to 2 s. One that is killed is still replaced at once, since its links close.
+A leader that loses power or is cut off while it is overloaded is [replaced later](#bounding-the-price). One that is killed is still replaced at once, since its links close.
 
 ## Measured
 Offered 40,000 orders a second on eleven crowded cores, one run had no election, and no follower gave up a leader. That run's clients dropped what was a second old, so it is not the same run as above.
@@ -39,8 +39,18 @@ A reviewer measured this in the simulator, with three replicas and one run for e
 | Killed, either way | 2 | 2 | 2 | 2 | 2 |
 
 A simulated kill closes the links at once, so it is noticed as before. A machine that loses power closes none, and should be like the pause.
-Strain adds up three times every lateness past 20 ms, so many short waits earn far more patience than any of them needs. Bounding it by a few times the longest recent stall is the next thing to try.
+Strain adds up three times every lateness past 20 ms, so many short waits earn far more patience than any of them needs. 
 This is a likely cause of the longer gaps, but those runs were not traced.
 
 Strain is not the only cause. One pair of `failover` on nine calmer cores, with seed 88205, had gaps of 71 ms without an acknowledgement and 128 without a child at `ab82d007`, against 0.4.0's 53 and 79.
 Each election took 4 to 14 ms, against 5. The new leader's logon to one venue, fir, then took 42 to 47 ms, against 20 to 38. The compiler's new options may throw code away at a takeover, but that was not tested.
+
+## Bounding the price
+One figure excused two silences. A backlog silences a shard's thread for seconds, but never the heartbeats' thread, which only a collector or a full machine delays.
+So strain now excuses missing heartbeats for only 120 ms. It excuses up to 700 if the follower is strained as well, since it would then lead no better.
+
+- A bound of 200 ms for that case failed: on a full machine, pauses of 500 ms caused an election.
+- At first the excuse was counted like other silence, only while the observer ran. A starved follower counts slowly, and still took over a second. It now goes by the clock.
+
+In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it is within a second.
+Starvation that set in all at once at 80 ms cost an election, as any first long pause does.

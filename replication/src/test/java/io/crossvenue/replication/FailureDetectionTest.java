@@ -1,5 +1,6 @@
 package io.crossvenue.replication;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.virtual.Conditions;
@@ -114,6 +115,25 @@ class FailureDetectionTest {
 
         cluster.host(cluster.leader()).pause();
         assertThat(isElectedWithin(cluster, 50)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"50, false, 200", "80, false, 200", "80, true, 1000"})
+    void aLeaderThatIsShortOfCpuAndThenLosesPowerIsSoonReplaced(int waitMillisMax, boolean allAreShort, int millis) {
+        Cluster cluster = Cluster.running(3).settled();
+        int leader = cluster.leader();
+        for (int fifths = 1; fifths <= 5; fifths++) {
+            Delay wait = Delay.micros(0, 200L * fifths * waitMillisMax);
+            IntStream.range(0, 3)
+                    .filter(router -> allAreShort || router == leader)
+                    .forEach(router -> cluster.host(router).starve(wait));
+            cluster.world.runFor(Duration.ofSeconds(5));
+        }
+        assertThat(terms(cluster)).hasSize(1);
+
+        cluster.machine(leader).powerOff();
+
+assertThat(isElectedWithin(cluster, millis)).isTrue();
     }
 
     @Test

@@ -119,7 +119,7 @@ public final class Heartbeats {
         }
 
         private long judge() {
-            long leftNs = silence.leftNs(loop.nowNs(), strain.ofNs(router));
+            long leftNs = silence.leftNs(loop.nowNs(), strain.excusesProcessNs(router));
             if (leftNs <= 0 && leftNs > -timeoutNs) {
                 listener.silent(router, beatNs());
             }

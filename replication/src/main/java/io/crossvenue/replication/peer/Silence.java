@@ -55,11 +55,13 @@ final class Silence {
     /**
      * What is left of the allowance, which is negative once that is spent. Call it at least once a beat: a longer wait
      * between two calls was this process's own pause, and is not held against the other.
+     *
+     * @param excusedNs the least allowance, which goes by the clock, since a starved process counts silence slowly
      */
-    long leftNs(long nowNs, long strainNs) {
+    long leftNs(long nowNs, long excusedNs) {
         count(nowNs);
         long lateNs = (long) Math.max(RECENT_MARGIN * recentLateNs, lastingLateNs);
-        return BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, Math.max(lateNs, strainNs)) - silentNs;
+        return Math.max(BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs, excusedNs - (nowNs - heardAtNs));
     }
 
     private void count(long nowNs) {

@@ -17,6 +17,9 @@ public final class Strain {
     /** A thread that spins for ever is replaced after this long. */
     private static final long MAX_NS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final long PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(120);
+    private static final long SHARED_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(700);
+
     private static final long HALF_LIFE_NS = TimeUnit.SECONDS.toNanos(2);
     /** A healthy router is late by less, even when its collector runs. */
     private static final long USUAL_LATENESS_NS = TimeUnit.MILLISECONDS.toNanos(20);
@@ -48,6 +51,14 @@ public final class Strain {
     /** What the router said in its last heartbeat. */
     public long ofNs(int router) {
         return othersNs.getOrDefault(router, 0L);
+    }
+
+    /**
+     * The part of a router's strain that excuses the silence of its whole process, which no backlog explains. It covers a
+     * collector's pause. It covers a longer one only if this router is strained too, and so would lead no better.
+     */
+    long excusesProcessNs(int router) {
+        return Math.min(ofNs(router), Math.max(PAUSE_NS, Math.min(ownNs, SHARED_PAUSE_NS)));
     }
 
     void heard(int router, long strainNs) {
