@@ -31,6 +31,21 @@ needed: the repair is guarded by the version that it was worked out from, so sha
 A trap: when two shards hold different lengths of the lost branch, the first repair writes whole rows, keys included. If those
 counted as newly issued, the second repair would undo a revocation. Only an operator's `AddKey` counts.
 
+## A fork while shard 0 is down
+
+A shard that was away for the restore can return while shard 0 is down again. It has the lost branch, and its router has the new one. Either may hold a kill or a revocation,
+so the shard held every call, and cancels got 503 until shard 0 was back.
+
+| Option | Verdict |
+|---|---|
+| Let only cancels through, with the key checked against both branches | Needs a second way to check keys, at the front, in FIX sessions and at the leader. Not built. |
+| Pass each branch's kills and revocations to the other as stops | Leaves out roles and limits, and the versions still differ, so every wait for a desk needs an exception. Not built. |
+| **Whoever has seen the fork for 2 s makes the repair itself** | Chosen. The result supersedes both branches, so it spreads like any revision, and no check of a key changes. |
+
+We had believed that only shard 0 could merge. But the repair is a pure function, and shard 0 already takes in any branch that it lacks, this one too.
+The revision's token and time come from the two branches, so all who mend one fork get one version. The branch that began last counts as shard 0's. That rests on the clocks, but revoked keys stay revoked either way.
+If two different lengths of the lost branch are each mended without shard 0, a value that changed between them may come from either. The repair's alert asks the operator to check.
+
 ## History
 
 Keeping all of it on disk would need a second archive, with its own copying and eviction. The desk instead keeps 10,000 lines, the

@@ -25,11 +25,3 @@ That shard has then committed it. Every front relays it, and a shard that return
 
 The shard that saw the contradiction stops using the venue at once. The others make the same checks on their own children, and an operator can kill the venue without shard 0.
 Spreading it as a stop would lose its guard against undoing an operator's decision.
-
-## A returning shard waits while its router's desk has forked and shard 0 is down
-
-`Absence` then holds the shard's calls until shard 0 is back to [repair the fork](desk-forks.md). It takes a restore of shard 0 that this shard was away for, and then a second outage of shard 0 before the repair.
-The other branch may hold a kill or a revocation that this shard lacks, and only shard 0 can merge the two. So it waits, as after a power cut. No child is sent meanwhile, and a kill with `rescue.key` cancels those that rest.
-
-`DeskForkTest.soDoesOneWhoseRouterHasAnotherBranchOfTheDesk` shows it, and is expected to fail. The test before it has the same steps with no fork.
-Letting only cancels through was considered. It needs a check of the key against both branches, at the front and at the leader, and a mistake there would serve a revoked key.

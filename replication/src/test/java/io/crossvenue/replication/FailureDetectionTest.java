@@ -1,6 +1,5 @@
 package io.crossvenue.replication;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.virtual.Conditions;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** All times here are the simulator's. */
@@ -133,7 +133,7 @@ class FailureDetectionTest {
 
         cluster.machine(leader).powerOff();
 
-assertThat(isElectedWithin(cluster, millis)).isTrue();
+        assertThat(isElectedWithin(cluster, millis)).isTrue();
     }
 
     @Test

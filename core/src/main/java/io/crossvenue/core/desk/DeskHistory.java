@@ -67,10 +67,13 @@ public final class DeskHistory {
     static DeskHistory of(List<Line> lines) {
         return new DeskHistory(
                 Collections.unmodifiableList(lines),
-                lines.stream()
-                        .flatMap(line -> DeskChanges.each(line.revision().change(), DeskChange.Repaired.class))
-                        .flatMap(repair -> Stream.concat(Stream.of(repair.branch()), repair.before().stream()))
-                        .collect(Collectors.toSet()));
+                lines.stream().flatMap(line -> repairedBy(line.revision())).collect(Collectors.toSet()));
+    }
+
+    /** The versions of other branches that this revision has taken in. */
+    static Stream<DeskVersion> repairedBy(Revision revision) {
+        return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
+                .flatMap(repair -> Stream.concat(Stream.of(repair.branch()), repair.before().stream()));
     }
 
     DeskHistory plus(Revision revision) {

@@ -1,7 +1,9 @@
 package io.crossvenue.core.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.Time;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +20,9 @@ import java.util.stream.Stream;
 public final class DeskRepair {
     /** The author of a repair. No trader can have this name. */
     public static final String AUTHOR = "desk repair";
+
+    /** How long shard 0 is given to mend a fork, before {@link #withoutShard0} does. */
+    public static final long PATIENCE_NS = 2_000 * Time.MILLIS;
 
     private static final int LOST_VERSIONS_MAX = 1_000;
 
@@ -46,6 +51,30 @@ public final class DeskRepair {
      */
     public static DeskChange of(Desk kept, Desk lost) {
         return new DeskRepair(kept.saved(), lost.saved()).change();
+    }
+
+    /** Whether each has revisions that the other lacks. */
+    public static boolean forked(Desk one, Desk other) {
+        return !one.past().supersedes(other.version()) && !other.past().supersedes(one.version());
+    }
+
+    /**
+     * Mends a fork while shard 0 is away, so that keys can be checked and orders cancelled. Both branches give way to the
+     * result, which is the same whoever works it out. To shard 0 it is one more lost branch, which it repairs on its return.
+     */
+    public static Desk withoutShard0(Desk one, Desk other) {
+        int shared = one.past().lastSharedWith(other.past());
+        // Shard 0's own branch is the one that began last.
+        Comparator<Desk> byStart = Comparator.<Desk>comparingLong(
+                        desk -> desk.past().after(shared).get(0).atMicros())
+                .thenComparingLong(desk -> desk.version().hash());
+        List<Desk> branches =
+                Stream.of(one.saved(), other.saved()).sorted(byStart).toList();
+        Desk lost = branches.get(0);
+        Desk kept = branches.get(1);
+        // With its parent's time, this revision never passes for later than one that shard 0 has made.
+        long atMicros = kept.past().after(kept.revision() - 1).get(0).atMicros();
+        return kept.after(Revision.following(kept.version(), lost.version().hash(), AUTHOR, atMicros, of(kept, lost)));
     }
 
     private DeskChange change() {
@@ -80,11 +109,12 @@ public final class DeskRepair {
 
     /** A shard that has only some of the lost revisions needs no repair of its own, which could undo the later ones. */
     private List<DeskVersion> lostVersions() {
-        return lost.past().lines().stream()
+        Stream<DeskVersion> own = lost.past().lines().stream()
                 .map(DeskHistory.Line::version)
                 .filter(version -> version.revision() > Math.max(fork.shared(), lost.revision() - LOST_VERSIONS_MAX)
-                        && version.revision() < lost.revision())
-                .toList();
+                        && version.revision() < lost.revision());
+        Stream<DeskVersion> mended = lost.past().after(fork.shared()).stream().flatMap(DeskHistory::repairedBy);
+        return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX)).toList();
     }
 
     private void restoreVenues() {

@@ -3,7 +3,6 @@ package io.crossvenue.lab.history;
 import static io.crossvenue.lab.history.Routers.ANN;
 import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Desk;
@@ -27,10 +26,10 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Shard 0 is restored from a backup, and so loses changes to the desk that others still hold. */
 class DeskForkTest {
@@ -39,6 +38,7 @@ class DeskForkTest {
 
     private final List<FolderBackup> backups = new ArrayList<>();
     private Routers routers;
+    private OrderRef.ByKey resting;
 
     @Test
     void theDesksKillSwitchStopsEveryShardAfterwards() {
@@ -109,34 +109,60 @@ class DeskForkTest {
 
     @Test
     void aReturningShardTakesACancelWhileARestoredShard0IsDown() {
-        assertThat(liveAfterACancelOnTheReturningShard(false)).isZero();
+        returnShard1WithoutShard0(false, 1);
+
+        assertThat(liveAfter(front -> front.cancel(ANN, resting))).isZero();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Either branch may hold a kill or a revocation, and only shard 0 can merge them",
-            withExceptions = MultipleFailuresError.class)
     void soDoesOneWhoseRouterHasAnotherBranchOfTheDesk() {
-        long live = liveAfterACancelOnTheReturningShard(true);
+        returnShard1WithoutShard0(true, 1);
 
-        assertSoftly(promise -> promise.assertThat(live).isZero());
+        assertThat(routers.result(routers.nodes.get(4).send(front -> front.cancel(ANN, resting)))
+                        .order()
+                        .key())
+                .isEqualTo(resting.key());
+        routers.runFor(20_000);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    /** The lost branch is as long as shard 0's new one, or longer. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void whatEitherBranchStoppedStaysStoppedUntilShard0IsBackAndAfterwards(int lostRevisions) {
+        returnShard1WithoutShard0(true, lostRevisions);
+        routers.nodes.subList(3, 6).forEach(this::assertHasBothBranches);
+
+        routers.nodes.subList(0, 3).forEach(Routers.Node::start);
+        routers.awaitReady();
+        routers.nodes.forEach(this::assertHasBothBranches);
+        change(new DeskChange.SetKill(Kill.DESK, false));
+        routers.runFor(5_000);
+        assertThat(routers.nodes)
+                .allSatisfy(node -> assertThat(deskOf(node).kills()).isEmpty());
+    }
+
+    private void assertHasBothBranches(Routers.Node node) {
+        assertThat(deskOf(node).kills()).containsExactly(Kill.DESK);
+        assertThat(deskOf(node).traderWithKeyHash("stolen")).isNull();
     }
 
     @Test
     void thatOneTakesAKillWithTheRescueKey() {
-        assertThat(liveOnTheReturningShardAfter(
-                        true,
-                        (front, order) -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true))))
+        returnShard1WithoutShard0(true, 1);
+
+        assertThat(liveAfter(front -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true))))
                 .isZero();
     }
 
-    private long liveAfterACancelOnTheReturningShard(boolean forked) {
-        return liveOnTheReturningShardAfter(forked, (front, order) -> front.cancel(ANN, order));
+    private <T> long liveAfter(Function<Front, CompletableFuture<T>> call) {
+        routers.await(routers.nodes.get(4).send(call)::isDone);
+        routers.runFor(20_000);
+        return routers.liveAtVenue();
     }
 
     /** Shard 1 is away while shard 0 is restored, and is back only once shard 0 is down again. */
-    private <T> long liveOnTheReturningShardAfter(
-            boolean forked, BiFunction<Front, OrderRef, CompletableFuture<T>> call) {
+    private void returnShard1WithoutShard0(boolean forked, int lostRevisions) {
         routers = Routers.spread(5, 2, 6);
         routers.venueContracts = 100;
         routers.restartVenueAs(VenueSettings.Finality.ORDERED);
@@ -145,8 +171,13 @@ class DeskForkTest {
         OrderKey key = new OrderKey(ANN.name(), onShard1, "resting");
         routers.ask(front -> front.submit(key, RESTING));
         routers.await(() -> routers.liveAtVenue() == 1);
+        resting = new OrderRef.ByKey(key);
+        change(new DeskChange.AddKey(ANN.name(), "stolen"));
         backUp();
-        change(new DeskChange.AddKey(ANN.name(), "lost"));
+        change(new DeskChange.RevokeKey(ANN.name(), "stolen"));
+        for (int more = 1; more < lostRevisions; more++) {
+            change(new DeskChange.AddKey(ANN.name(), "lost " + more));
+        }
         if (forked) {
             // The venue will show this order as forgotten, and shard 0 will then save a kill switch.
             routers.ask(front -> front.submit(new OrderKey(ANN.name(), onShard0, "forgotten"), RESTING));
@@ -160,11 +191,6 @@ class DeskForkTest {
         routers.world.healAll();
         routers.await(() -> others.stream().anyMatch(Routers.Node::leads));
         routers.runFor(10_000);
-
-        CompletableFuture<?> cancel = routers.nodes.get(4).send(front -> call.apply(front, new OrderRef.ByKey(key)));
-        routers.await(cancel::isDone);
-        routers.runFor(20_000);
-        return routers.liveAtVenue();
     }
 
     /** Returns its routers, which run but cannot reach each other. */

@@ -61,7 +61,8 @@ final class Silence {
     long leftNs(long nowNs, long excusedNs) {
         count(nowNs);
         long lateNs = (long) Math.max(RECENT_MARGIN * recentLateNs, lastingLateNs);
-        return Math.max(BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs, excusedNs - (nowNs - heardAtNs));
+        return Math.max(
+                BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs, excusedNs - (nowNs - heardAtNs));
     }
 
     private void count(long nowNs) {

@@ -134,11 +134,22 @@ final class DeskFollower {
             if (theirs.past().supersedes(desk.version())) {
                 adopt(theirs, shard);
                 ask(link);
+            } else if (shard != 0) {
+                loop.schedule(DeskRepair.PATIENCE_NS, () -> {
+                    if (DeskRepair.forked(desk, theirs)) {
+                        adopt(DeskRepair.withoutShard0(desk, theirs), shard);
+                    }
+                    askAgain(link);
+                });
             } else {
                 reviser.accept(DeskRepair.AUTHOR, DeskRepair.of(theirs, desk));
-                // Not through ask: by then this may be an old link, and the slices those of a new one.
-                loop.schedule(REPAIR_WAIT_NS, () -> link.send(Codec.encode(new DeskNews.Has(desk.version()))));
+                loop.schedule(REPAIR_WAIT_NS, () -> askAgain(link));
             }
+        }
+
+        /** By now this may be an old link, so the slices, which may be those of a new one, are left alone. */
+        private void askAgain(Link link) {
+            link.send(Codec.encode(new DeskNews.Has(desk.version())));
         }
 
         private void ask(Link link) {

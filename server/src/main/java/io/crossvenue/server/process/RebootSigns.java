@@ -1,10 +1,9 @@
 package io.crossvenue.server.process;
 
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.util.Set;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 
 /** Tells a router that is being stopped whether its witness is about to be erased. With no sign of that, it is taken to last. */
@@ -26,7 +25,8 @@ final class RebootSigns {
     /** A container ends with its first process, and takes along the memory that its runtime mounted as "shm". */
     private static boolean endsWithContainer(Path witnessDir) {
         try {
-            return ProcessHandle.current().pid() == 1 && Files.getFileStore(witnessDir).name().equals("shm");
+            return ProcessHandle.current().pid() == 1
+                    && Files.getFileStore(witnessDir).name().equals("shm");
         } catch (IOException e) {
             return false;
         }
@@ -42,7 +42,9 @@ final class RebootSigns {
                 asked.destroyForcibly();
                 return false;
             }
-return new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8).strip().matches(pattern);
+            return new String(asked.getInputStream().readAllBytes(), StandardCharsets.UTF_8)
+                    .strip()
+                    .matches(pattern);
         } catch (IOException e) {
             return false;
         }

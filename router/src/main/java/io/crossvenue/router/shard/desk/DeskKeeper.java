@@ -35,6 +35,7 @@ public final class DeskKeeper {
     private Desk target = Desk.EMPTY;
     private boolean copying;
     private long stagedAtNs;
+    private long forkedForNs;
 
     public DeskKeeper(RouterContext context, LeaderTerm term) {
         this.context = context;
@@ -181,6 +182,10 @@ public final class DeskKeeper {
         term.after(COMPARE_EVERY_NS, () -> {
             if (!copying && target.revision() > 0 && !target.past().supersedes(own().version())) {
                 context.reviser().accept(DeskRepair.AUTHOR, DeskRepair.of(target, own()));
+            }
+            forkedForNs = DeskRepair.forked(target, own()) ? forkedForNs + COMPARE_EVERY_NS : 0;
+            if (forkedForNs > DeskRepair.PATIENCE_NS) {
+                heard(DeskRepair.withoutShard0(target, own()));
             }
             compareLater();
         });

@@ -117,9 +117,12 @@ public final class DeskSource {
             }
         }
 
+        /** A reader whose desk is unknown here, and no longer than this one, is on another branch. */
         private boolean mayAnswer(boolean newer) {
 
-            return shard == 0 ? newer || leads.getAsBoolean() : newer && leads.getAsBoolean();
+            return shard == 0
+                    ? newer || leads.getAsBoolean()
+                    : (newer || has.revision() <= desk.get().revision()) && leads.getAsBoolean();
         }
 
         private void sendSlice(Link link) {
