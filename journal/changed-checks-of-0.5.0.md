@@ -80,7 +80,7 @@ A seed takes another course whenever plans change, so a later pass proves little
 | Campaign seed 30 at e0868733 | [A false alarm](holds-in-the-audit.md), by its author's account. | Excused, with a test. The reviewer did not replay it. |
 | Campaign seed 12 | A false alarm. The share that waited paid less than birch would have cost. | The same records now pass. |
 | Campaign seed 44160060 | The router ended an order short, beside a colleague's child that was rejected and sent again. | Fixed by 7fdb9662. A scripted copy of the case ends short without that commit, and sends its child with it. The old records still fail. |
-| Campaign seed 183 at f0a55400 | [A fraction raised a whole child's price.](bugs/fraction-raises-a-childs-price.md) | **Open.** |
+| Campaign seed 183 at f0a55400 | [A fraction raised a whole child's price.](bugs/fraction-raises-a-childs-price.md) | Fixed. |
 | `BaselineTest`'s seed 44 at f0a55400 | A false alarm. An earlier order's child had claimed the size, but the venue's record has no end for that child, and `PriceExcuses` counts only those that have one. | **Open** in the audit. The same records still fail. |
 
 ## The simulator

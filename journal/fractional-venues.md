@@ -20,7 +20,7 @@ A quote and the check for an overcharge do not know the side, and use the higher
 
 ## Remainders
 
-Taking the cheapest level first can leave 0.63 of an order that only whole venues could fill. The planner then gives up the fraction that it took, if that fills more.
+Taking the cheapest level first can leave 0.63 of an order that only whole venues could fill. The planner then gives up the fraction that it took, if that fills more, or if the rest [would raise a whole child's price](bugs/fraction-raises-a-childs-price.md).
 A remainder rests where all of it fits. Failing that, its whole contracts rest and the fraction is held as below the least size.
 
 A listing's step may be coarser than its venue's but not finer. A report can then be checked against the venue's step alone, and an adapter that forgets to convert its sizes is still caught on a whole venue.

@@ -1,18 +1,28 @@
-# A fraction of a contract raises the price of a whole child
+# A fraction of a contract raised the price of a whole child
 
-**Open.** Found by the audit, in campaign seed 183 at `f0a55400`. The seed takes another course on later code, but the planner is the same.
+**Fixed.** The audit found it three times.
 
-**How it showed.** An `ioc` order sold 239. Birch, which trades fractions, showed 113.79 at 0.48. The plan took those, 125 on alder, and the last 0.21 from birch's next level, 0.47.
-So birch's child was for 114 at 0.47. Most of the size at 0.48 had gone when it arrived, and 29.04 traded at 0.47, while alder and cedar had hundreds at better prices. That cost 29 cents.
+| Run | The plan | What it cost |
+|---|---|---|
+| Campaign seed 183 at `f0a55400` | It sold 113.79 on birch at 0.48 and the last 0.21 at 0.47, so the child was for 114 at 0.47. | 29.04 traded at 0.47, while alder and cedar had better prices: 29 cents. |
+| `KalshiRunTest`'s dearer market | It bought 99.59 on cedar at 0.08 and the last 0.41 at 0.09. | 36.46 traded at 0.09, while birch had 132 at 0.08. |
+| `sick-venue`, seed 52002, at `d86e5b42` | The last 7 contracts were cheaper on elm's next level than on alder, whose fee rounds up. Elm's child for 984 got that level's price. | 246 traded there: 11 cents. |
 
-**Cause.** A fraction that is left over can go only to a venue that trades fractions. `Planner.cheapestFirst` takes it from that venue's next level, however dear that is, and a child's price is that of its dearest level.
-The order's limit still holds.
+The test had failed on code that was never committed. To replay it, apply `655c629b` to `658d8bde`, and let `Batching.endHoldNs` hold ends at any rate.
 
-**To show it,** add this case to `FractionsTest`. A shows 50.5 at 0.50 and 100 at 0.59, B shows 1,000 at 0.51, and an order buys 100 with a limit of 0.60.
-A gets a child for 51 at 0.59. In a still market that costs 3.5 cents more than 50 on each venue. If the size at 0.50 has gone, it costs $4.08 more than B would have.
+**Cause.** A child has the price of its dearest level, and all of it trades there if the better levels have gone. That is harmless when levels are taken strictly by net price, since whatever is left elsewhere is dearer still.
+Two rules break that order for a small last part: only some venues trade fractions, and a rounded fee makes a few contracts dear.
 
-**A possible fix,** not tried: `Planner.split` already gives up a fraction if the order then fills more. It could also do so whenever the fraction's other part would need a dearer level than whole contracts do.
-`FractionsTest.theFractionThatIsLeftGoesToTheVenueThatTradesIt` expects the present split, and would change.
+| Option | Verdict |
+|---|---|
+| Send the last part as a child of its own | Not tried. It loses nothing in price, but costs a message for less than a cent, and may be under the least size. On Kalshi, each child that is lost needs an operator. |
+| Leave the last part for the next round | Not tried. It costs a round trip. |
+| Never go past cheaper size | An order of three contracts would pay up to a cent more, to avoid a risk of less. |
+| **Count the worst case against the split** | Chosen. `Planner.riskMicros` is what a split overpays if its better levels have gone, and the split must save more than that. |
 
-**A few whole contracts do the same.** `./crossvenue sim scenarios/sick-venue.yaml --seed 52002` fails its audit at `d86e5b42`. The last 7 contracts of a buy were cheaper on elm's next level than on alder, whose fee rounds up.
-So elm's child for 984 got that level's price. Some of the better level had gone, and 246 traded there, for 11 cents more than on alder. The fix above would not cover this case.
+In a still market, this gives up at most the gain on one contract, or the rounding of a few fees.
+
+**Checked on the same course.** The fix was applied to the first two runs' code, for orders of that one size only. Each order reached the same plan at the same microsecond, sent 113 at 0.48 or 99 at 0.08 instead, and its run passed the audit.
+`FractionsTest` and `ListingTermsTest` have cases that fail without the fix.
+
+**Not changed.** A child that must reach a dearer level to make up its venue's least size still gets that level's price. The better level cannot be had in any other way, and the child is no larger than that least size.

@@ -6,6 +6,7 @@ import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,12 +27,17 @@ public final class Planner {
      * left, again and again, gives the most size at the least cost. A tie goes to the earlier offer.
      */
     public static List<Offer> split(List<Offer> offers, Side side, long size) {
-        return split(offers, size, (offer, level, part) -> side.cost(level.netMicros()));
+        return split(offers, side, size, byNetPrice(side));
+    }
+
+    private static CostEach byNetPrice(Side side) {
+        return (offer, level, part) -> side.cost(level.netMicros());
     }
 
     /**
      * The same, unless the rounding of fees makes another split cheaper. That matters for a few contracts, so the other
-     * split ranks each level by what the part that it would take really costs.
+     * split ranks each level by what the part that it would take really costs. It must save more than it {@linkplain
+     * #riskMicros risks}.
      */
     public static List<Offer> splitWithRounding(List<Offer> offers, Terms terms, long size) {
         List<Offer> plain = split(offers, terms.side(), size);
@@ -40,31 +46,80 @@ public final class Planner {
         }
         List<Offer> rounded = split(
                 offers,
+                terms.side(),
                 size,
                 (offer, level, part) -> terms.side()
                         .cost(level.price() * Dollars.MICROS_PER_PRICE_UNIT
                                 + terms.side().cost(offer.feeMicros(terms, level.price(), part) * Sizes.ONE / part)));
-        return Offer.surplusMicros(rounded, terms) > Offer.surplusMicros(plain, terms) ? rounded : plain;
+        long savedMicros = Offer.surplusMicros(rounded, terms) - Offer.surplusMicros(plain, terms);
+        return savedMicros > 0 && savedMicros > riskMicros(rounded, offers, terms.side()) ? rounded : plain;
     }
 
     /**
-     * A fraction that is taken on one venue leaves a fraction of the order, which the other venues may not trade. The order then
-     * gives up the first, if that lets it fill more.
+     * A fraction that is taken on one venue leaves a fraction of the order, which the other venues may not trade. Those venues
+     * then get one more whole contract instead, if that fills more, or if it costs less once the {@linkplain #riskMicros risk}
+     * is counted.
      */
-    private static List<Offer> split(List<Offer> offers, long size, CostEach costEach) {
+    private static List<Offer> split(List<Offer> offers, Side side, long size, CostEach costEach) {
         List<Offer> legs = cheapestFirst(offers, size, costEach);
         long taken = Offer.size(legs);
-        if (Sizes.isWhole(size - taken) || size - taken > Sizes.ONE) {
+        if (size - taken >= Sizes.ONE || !anyTradesFractions(legs)) {
             return legs;
         }
-        List<Offer> fine =
-                legs.stream().filter(leg -> leg.rules().sizeStep() < Sizes.ONE).toList();
+        List<Offer> fine = legs.stream().filter(Planner::tradesFractions).toList();
+        List<Offer> whole =
+                offers.stream().filter(offer -> !tradesFractions(offer)).toList();
         List<Offer> fitted = cheapestFirst(fine, Offer.size(fine) + size - taken - Sizes.ONE, costEach);
-        List<Offer> whole = offers.stream()
-                .filter(offer -> offer.rules().sizeStep() == Sizes.ONE)
-                .toList();
         fitted.addAll(cheapestFirst(whole, size - Offer.size(fitted), costEach));
-        return Offer.size(fitted) > taken ? fitted : legs;
+        fitted.sort(
+                Comparator.comparingLong(leg -> side.cost(leg.levels().get(0).netMicros())));
+        if (Offer.size(fitted) != taken) {
+            return Offer.size(fitted) > taken ? fitted : legs;
+        }
+        long fittedMicros = costMicros(fitted, costEach) + riskMicros(fitted, offers, side);
+        return fittedMicros < costMicros(legs, costEach) + riskMicros(legs, offers, side) ? fitted : legs;
+    }
+
+    /**
+     * The most that the legs could overpay. A child has the price of its last level, so all of it trades there if the better
+     * levels have gone. That is a loss if the split has left cheaper size on another venue.
+     */
+    private static long riskMicros(List<Offer> legs, List<Offer> offers, Side side) {
+        long micros = 0;
+        for (Offer leg : legs) {
+            Level last = leg.levels().get(leg.levels().size() - 1);
+            long better = leg.size() - last.size();
+            if (better == 0) {
+                continue;
+            }
+            List<Offer> instead = cheapestFirst(without(offers, legs), better, byNetPrice(side));
+            micros += costMicros(
+                    instead, (offer, level, part) -> Math.max(0, side.cost(last.netMicros() - level.netMicros())));
+        }
+        return micros;
+    }
+
+    private static long costMicros(List<Offer> legs, CostEach costEach) {
+        long micros = 0;
+        for (Offer leg : legs) {
+            for (Level level : leg.levels()) {
+                micros += Sizes.totalMicros(costEach.of(leg, level, level.size()), level.size());
+            }
+        }
+        return micros;
+    }
+
+    private static boolean anyTradesFractions(List<Offer> legs) {
+        for (Offer leg : legs) {
+            if (tradesFractions(leg)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static boolean tradesFractions(Offer offer) {
+        return offer.rules().sizeStep() < Sizes.ONE;
     }
 
     private static List<Offer> cheapestFirst(List<Offer> offers, long size, CostEach costEach) {

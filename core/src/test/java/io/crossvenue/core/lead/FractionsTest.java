@@ -22,6 +22,8 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.VenueOrder;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Venue A fills hundredths of a contract, and B only whole ones. */
 class FractionsTest {
@@ -31,14 +33,28 @@ class FractionsTest {
 
     @Test
     void theFractionThatIsLeftGoesToTheVenueThatTradesIt() {
-        shard.market.feed("A").level(0, false, 4_900, 30_37);
+        shard.market.feed("A").level(0, false, 4_000, 1_37);
         shard.a.asks(5_100, 500);
         shard.b.asks(5_000, 500);
 
         shard.buy(TimeInForce.IOC);
 
-        assertThat(shard.a.child().sizeHundredths()).isEqualTo(31_00);
-        assertThat(shard.b.child().sizeHundredths()).isEqualTo(69_00);
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(2_00);
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(98_00);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4900, 10000, 3000", "4000, 10000, 3000", "4900, 10050, 2950"})
+    void aFractionFromADearerLevelDoesNotRaiseThePriceOfAWholeChild(int bestOnA, long size, long sizeOnA) {
+        shard.market.feed("A").level(0, false, bestOnA, 30_37);
+        shard.a.asks(5_100, 500);
+        shard.b.asks(5_000, 500);
+
+        shard.submit(new Terms(Side.BUY, Outcome.YES, size, 5_200, TimeInForce.IOC, 0));
+
+        assertThat(shard.a.child().price()).isEqualTo(bestOnA);
+        assertThat(shard.a.child().sizeHundredths()).isEqualTo(sizeOnA);
+        assertThat(shard.b.child().sizeHundredths()).isEqualTo(size - sizeOnA);
     }
 
     @Test

@@ -199,6 +199,21 @@ class ListingTermsTest {
         assertThat(shard.order(order).children()).extracting(Child::venue).containsExactly(venue);
     }
 
+    /** The last contract is cheaper on B's second level than on A, but a hundred would not be. */
+    @ParameterizedTest
+    @CsvSource({"999, 200", "2, 220"})
+    void roundingRaisesAChildsPriceOnlyIfItSavesMoreThanThatRisks(long firstLevel, int priceOnB) {
+        publishOnA(new ListingTerms(0, 0, Fees.KALSHI));
+        shard.a.asks(200, 1_000);
+        shard.b.asks(200, firstLevel);
+        shard.b.asks(220, 1_000);
+
+        long order = shard.submit(terms(BUY, firstLevel + 1, 1_000, IOC));
+
+        assertThat(shard.b.child().price()).isEqualTo(priceOnB);
+        assertThat(shard.order(order).free()).isZero();
+    }
+
     @Test
     void aFeeThatStartsInTwoDaysBindsRestingChildrenNowAndTakersADayBefore() {
         long dayMillis = 86_400_000;
