@@ -52,5 +52,5 @@ So strain now excuses missing heartbeats for only 120 ms. It excuses up to 700 i
 - A bound of 200 ms for that case failed: on a full machine, pauses of 500 ms caused an election.
 - At first the excuse was counted like other silence, only while the observer ran. A starved follower counts slowly, and still took over a second. It now goes by the clock.
 
-In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it is within a second.
+In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it was given up after 0.7 s, and replaced after 1.2.
 Starvation that set in all at once at 80 ms cost an election, as any first long pause does.

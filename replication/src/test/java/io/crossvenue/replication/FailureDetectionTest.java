@@ -117,9 +117,11 @@ class FailureDetectionTest {
         assertThat(isElectedWithin(cluster, 50)).isTrue();
     }
 
+    /** Among routers that are all starved, the election's own dozen turns take half a second. */
     @ParameterizedTest
-    @CsvSource({"50, false, 200", "80, false, 200", "80, true, 1000"})
-    void aLeaderThatIsShortOfCpuAndThenLosesPowerIsSoonReplaced(int waitMillisMax, boolean allAreShort, int millis) {
+    @CsvSource({"50, false, 150, 50", "80, false, 150, 50", "80, true, 800, 700"})
+    void aLeaderThatIsShortOfCpuAndThenLosesPowerIsSoonReplaced(
+            int waitMillisMax, boolean allAreShort, int noticeMillis, int electionMillis) {
         Cluster cluster = Cluster.running(3).settled();
         int leader = cluster.leader();
         for (int fifths = 1; fifths <= 5; fifths++) {
@@ -133,7 +135,12 @@ class FailureDetectionTest {
 
         cluster.machine(leader).powerOff();
 
-        assertThat(isElectedWithin(cluster, millis)).isTrue();
+        long before = cluster.count(ReplicationEvent.LEADER_PROCESS_SILENT);
+        assertThat(cluster.world.runUntil(
+                        () -> cluster.count(ReplicationEvent.LEADER_PROCESS_SILENT) > before,
+                        Duration.ofMillis(noticeMillis)))
+                .isTrue();
+        assertThat(isElectedWithin(cluster, electionMillis)).isTrue();
     }
 
     @Test
