@@ -21,7 +21,7 @@ class ChangedPasswordTest {
         for (Routers.Node node :
                 List.of(routers.others(leader).get(0), routers.others(leader).get(1), leader)) {
             node.host.kill();
-            node.password = "new";
+            node.file.password = "new";
             node.start();
             routers.awaitReady();
 
@@ -40,7 +40,7 @@ class ChangedPasswordTest {
 
         for (Routers.Node node : routers.nodes) {
             node.machine.disk().restore(backups.get(node.id));
-            node.password = "old";
+            node.file.password = "old";
             node.start();
         }
         routers.runFor(30_000);

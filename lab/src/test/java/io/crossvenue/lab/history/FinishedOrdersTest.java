@@ -66,7 +66,7 @@ class FinishedOrdersTest {
         Routers.Node late = routers.nodes.get(2);
         late.host.kill();
         trade(40);
-        late.archiveStalled = true;
+        late.faults.archiveStalled = true;
         late.start();
         routers.runFor(3_000);
         assertThat(late.status().ready()).isFalse();
@@ -83,7 +83,7 @@ class FinishedOrdersTest {
         assertThat(routers.leader()).isSameAs(leader);
         assertThat(routers.childrenAtVenue()).isEqualTo(40);
 
-        late.releaseArchive();
+        late.faults.releaseArchive();
         routers.awaitReady();
         assertNothingIsForgotten();
     }
@@ -212,7 +212,7 @@ class FinishedOrdersTest {
     void ordersThatOnlyTheLeaderKeptThroughALossDoNotTradeAgainWithoutIt(boolean oneIsDown) {
         routers = Routers.trading(1);
         Routers.Node keeper = routers.follower();
-        keeper.archiveStalled = true;
+        keeper.faults.archiveStalled = true;
         trade(20);
         makeLeader(keeper);
         for (Routers.Node node : routers.others(keeper)) {
@@ -228,7 +228,7 @@ class FinishedOrdersTest {
         if (oneIsDown) {
             third.host.kill();
         }
-        keeper.releaseArchive();
+        keeper.faults.releaseArchive();
         routers.awaitReady();
         assertThat(routers.leader()).isSameAs(keeper);
         assertThat(routers.count(ArchiveEvent.LOSS_ACCEPTED)).isOne();
@@ -371,13 +371,13 @@ class FinishedOrdersTest {
     void anOrderStaysInMemoryUntilAMajorityHasStoredIt() {
         routers = Routers.trading(1);
         List<Routers.Node> followers = routers.others(routers.leader());
-        followers.forEach(node -> node.archiveStalled = true);
+        followers.forEach(node -> node.faults.archiveStalled = true);
         trade(1);
 
         routers.ask(front -> front.submit(key("o1"), buy(1)));
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isZero();
 
-        followers.get(0).releaseArchive();
+        followers.get(0).faults.releaseArchive();
         routers.runFor(1_500);
         routers.ask(front -> front.submit(key("o1"), buy(1)));
         assertThat(routers.count(RouterEvent.REPEAT_FOUND_IN_ARCHIVE)).isOne();
@@ -386,9 +386,9 @@ class FinishedOrdersTest {
     @Test
     void aCrowdLeavesMemoryInSlicesThatFollowEachOtherClosely() {
         routers = Routers.trading(1);
-        routers.nodes.forEach(node -> node.archiveStalled = true);
+        routers.nodes.forEach(node -> node.faults.archiveStalled = true);
         IntStream.range(0, 3_000).forEach(n -> traded.add(routers.trade("o" + n, 1)));
-        routers.nodes.forEach(Routers.Node::releaseArchive);
+        routers.nodes.forEach(node -> node.faults.releaseArchive());
 
         for (int tries = 0; inMemory(traded.get(0)); tries++) {
             assertThat(tries).isLessThan(2_000);
@@ -408,12 +408,12 @@ class FinishedOrdersTest {
     @Test
     void ordersThatOnlyASnapshotHoldsReachTheArchiveAfterARestart() {
         routers = Routers.trading(1);
-        routers.nodes.forEach(node -> node.archiveStalled = true);
+        routers.nodes.forEach(node -> node.faults.archiveStalled = true);
         trade(30);
 
         routers.nodes.forEach(node -> node.host.kill());
         for (Routers.Node node : routers.nodes) {
-            node.archiveStalled = false;
+            node.faults.archiveStalled = false;
             node.start();
         }
         routers.awaitReady();
@@ -428,7 +428,7 @@ class FinishedOrdersTest {
         Routers.Node leader = routers.leader();
         Order justFinished = routers.trade("moving", 1);
 
-        leader.nextReadMillis = 2_000;
+        leader.faults.nextReadMillis = 2_000;
         Front.Page page = routers.ask(front -> front.allFinishedOrders(0, Cursor.START, 10));
 
         assertThat(page.orders()).containsExactly(justFinished);
@@ -443,13 +443,13 @@ class FinishedOrdersTest {
         replaced.machine.powerOff();
         replaced.machine.disk().erase();
 
-        replaced.archiveStalled = true;
+        replaced.faults.archiveStalled = true;
         replaced.start();
         routers.runFor(5_000);
         assertThat(replaced.status().role()).isEqualTo("recovering");
         assertThat(replaced.status().waitingFor()).contains("finished orders");
 
-        replaced.releaseArchive();
+        replaced.faults.releaseArchive();
         routers.awaitReady();
     }
 
@@ -457,7 +457,7 @@ class FinishedOrdersTest {
     void aLeaderWhoseArchiveHangsWhileItsLogWorksIsNotReady() {
         routers = Routers.trading(1);
         Routers.Node leader = routers.leader();
-        leader.archiveStalled = true;
+        leader.faults.archiveStalled = true;
         trade(5);
 
         routers.runFor(60_000);
@@ -467,14 +467,14 @@ class FinishedOrdersTest {
         assertThat(status.waitingFor()).startsWith("the disk of its finished orders");
         assertThat(leader.leads()).isFalse();
         trade(1);
-        leader.releaseArchive();
+        leader.faults.releaseArchive();
         routers.awaitReady();
     }
 
     @Test
     void ifEveryArchiveHangsTheLeadStaysWhereItIs() {
         routers = Routers.trading(1);
-        routers.nodes.forEach(node -> node.archiveStalled = true);
+        routers.nodes.forEach(node -> node.faults.archiveStalled = true);
         trade(5);
         long term = routers.leader().status().term();
 

@@ -135,7 +135,7 @@ class PullTest {
         routers.runFor(1_000);
         Routers.Node survivor = loseTheMajority();
         survivor.machine.powerOff();
-        survivor.logonName = "edited";
+        survivor.file.logonName = "edited";
         survivor.start();
         routers.runFor(1_000);
 

@@ -7,17 +7,11 @@ import io.crossvenue.adapter.VenueAdapter;
 import io.crossvenue.adapter.VenueAddress;
 import io.crossvenue.config.VenueEntry;
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.desk.Contract;
-import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.lead.jobs.Tactics;
-import io.crossvenue.core.money.FeeRates;
-import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Order;
@@ -31,28 +25,18 @@ import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.lab.scenario.PublishedTerms;
-import io.crossvenue.platform.Address;
-import io.crossvenue.platform.Connection;
-import io.crossvenue.platform.Disk;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.Network;
-import io.crossvenue.replication.Membership;
-import io.crossvenue.replication.Options;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.replication.node.Replication;
-import io.crossvenue.router.AnswerOptions;
 import io.crossvenue.router.ArchiveOptions;
-import io.crossvenue.router.Batching;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.archive.OrderStore;
 import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.node.Router;
-import io.crossvenue.router.venues.SeverableNetwork;
 import io.crossvenue.venue.Venue;
-import io.crossvenue.venue.config.OtherOrders;
 import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.config.VenueSettings;
@@ -65,25 +49,16 @@ import io.crossvenue.virtual.DiskTables;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -158,9 +133,9 @@ final class Routers {
         routers.venueContracts = 100;
         routers.birch =
                 routers.openVenue("birch", routers.world.machine("birch").start(), VenueSettings.Finality.ORDERED);
-        offer(routers.birch, "C0", "0.55");
+        PlainVenues.offer(routers.birch, "C0", "0.55");
         if (shards > 1) {
-            offer(routers.birch, onAnotherShard(shards), "0.55");
+            PlainVenues.offer(routers.birch, onAnotherShard(shards), "0.55");
         }
         routers.runFor(3_000);
         return routers;
@@ -169,11 +144,11 @@ final class Routers {
     /** Alder speaks Kalshi's protocol, and the desk expects it to charge nothing. */
     static Routers onKalshi(long seed) {
         VenueSettings kalshi = new ObjectMapper().convertValue(Map.of("protocol", "kalshi"), VenueSettings.class);
-        VenueConfig config = configOf("alder", 1, kalshi);
+        VenueConfig config = PlainVenues.configOf("alder", 1, kalshi);
         VenueEntry entry = PublishedTerms.of(config, Path.of("/key.pem"));
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(
+                id -> RouterFile.forgetful(
                         id,
                         ArchiveOptions.DEFAULT,
                         1,
@@ -214,7 +189,7 @@ final class Routers {
             String... venues) {
         Routers routers = new Routers(
                 seed,
-                id -> forgetful(id, finality, archive, shards, count, adapters.apply(id), venues),
+                id -> RouterFile.forgetful(id, finality, archive, shards, count, adapters.apply(id), venues),
                 host -> folder -> new OrderStore(new DiskTables(host.disk(), folder)));
         routers.startVenue();
         routers.nodes.forEach(Node::startAsCreated);
@@ -238,7 +213,7 @@ final class Routers {
     void dropBirchFrom(Node node) {
         IntFunction<RouterSettings> before = settings;
         settings = id -> nodes.get(id).equals(node)
-                ? forgetful(
+                ? RouterFile.forgetful(
                         id,
                         Finality.ORDERED,
                         ArchiveOptions.DEFAULT,
@@ -251,7 +226,8 @@ final class Routers {
 
     void restartKeepingOrdersFor(long retentionMillis) {
         ArchiveOptions archive = ArchiveOptions.DEFAULT.withRetentionMillis(retentionMillis);
-        settings = id -> forgetful(id, Finality.ORDERED, archive, 1, nodes.size(), new FixAdapter(), "alder");
+        settings =
+                id -> RouterFile.forgetful(id, Finality.ORDERED, archive, 1, nodes.size(), new FixAdapter(), "alder");
         nodes.forEach(node -> node.host.kill());
         nodes.forEach(Node::start);
         awaitReady();
@@ -262,7 +238,6 @@ final class Routers {
                 settings.apply(0).venues().get(0).terms().finality().name()));
     }
 
-    /** The desk is not told. */
     /** Restarts the venue with other settings, given as in its file. */
     void restartVenueWith(Map<String, ?> keys) {
         venueHost.kill();
@@ -270,6 +245,7 @@ final class Routers {
         venue = openVenue("alder", venueHost, new ObjectMapper().convertValue(keys, VenueSettings.class));
     }
 
+    /** The desk is not told. */
     void restartVenueAs(VenueSettings.Finality finality) {
         venueHost.kill();
         startVenue(finality);
@@ -288,35 +264,13 @@ final class Routers {
     }
 
     private Venue openVenue(String name, Host host, VenueSettings terms) {
-        return new Venue(host, configOf(name, venueContracts, terms));
-    }
-
-    private static VenueConfig configOf(String name, int contracts, VenueSettings terms) {
-        return new VenueConfig(
-                name,
-                1,
-                0,
-                new Address(name, 1),
-                new Address(name, 2),
-                null,
-                null,
-                Path.of("/r"),
-                contracts,
-                null,
-                1,
-                0,
-                null,
-                terms,
-                null);
+        return new Venue(host, PlainVenues.configOf(name, venueContracts, terms));
     }
 
     /** Alder's record so far. */
     String venueRecord() {
         runFor(100);
-        Disk.File file = venueHost.disk().open(Path.of("/r"));
-        ByteBuffer bytes = ByteBuffer.allocate((int) file.size());
-        file.read(bytes, 0);
-        return new String(bytes.array(), StandardCharsets.UTF_8);
+        return PlainVenues.recordOn(venueHost);
     }
 
     void offerAt(String price) {
@@ -324,12 +278,7 @@ final class Routers {
     }
 
     void offerAt(String contract, String price) {
-        offer(venue, contract, price);
-    }
-
-    private static void offer(Venue venue, String contract, String price) {
-        OtherOrders.Order plenty = new OtherOrders.Order(new BigDecimal(price), 1_000_000);
-        venue.loop().execute(() -> venue.setBook(contract, new OtherOrders(List.of(), List.of(plenty))));
+        PlainVenues.offer(venue, contract, price);
     }
 
     void play(VenueEvent event) {
@@ -460,86 +409,15 @@ final class Routers {
         return nodes.stream().filter(node -> node.host != null && node.host.alive());
     }
 
-    private static RouterSettings forgetful(
-            int id,
-            Finality finality,
-            ArchiveOptions archive,
-            int shards,
-            int count,
-            VenueAdapter adapter,
-            String... venues) {
-        FeeSchedule free = new FeeSchedule(FeeRates.FREE, FeeRates.FREE, 1, Rounding.UP);
-        return forgetful(
-                id,
-                archive,
-                shards,
-                count,
-                Stream.of(venues)
-                        .map(name -> new RouterSettings.VenueEndpoint(
-                                new VenueTerms(name, finality, 100, 100_000, 0, free),
-                                adapter,
-                                new VenueAddress(name, new Address(name, 1), new Address(name, 2), Map.of()),
-                                null))
-                        .toList());
-    }
-
-    private static RouterSettings forgetful(
-            int id, ArchiveOptions archive, int shards, int count, List<RouterSettings.VenueEndpoint> venues) {
-        Stream<String> contracts = shards == 1 ? Stream.of("C0") : Stream.of("C0", onAnotherShard(shards));
-        DeskChange desk = new DeskChange.Together(List.of(
-                new DeskChange.PutContracts(
-                        contracts.map(name -> new Contract(name, "", List.of())).toList()),
-                new DeskChange.PutTraders(List.of(ANN))));
-        return new RouterSettings(
-                new Membership(
-                        id,
-                        IntStream.range(0, count)
-                                .mapToObj(router -> new Address("r" + router, 1))
-                                .toList(),
-                        shards,
-                        shards == 1 && count == 5 ? 5 : 3),
-                Path.of("/data"),
-                Path.of("/shm"),
-                null,
-                Options.DEFAULT.withSnapshotEntries(20).withSegmentBytes(16 << 10),
-                venues,
-                () -> desk,
-                0,
-                archive,
-                AnswerOptions.DEFAULT,
-                Batching.DEFAULT);
-    }
-
     /** A router's machine, and the process on it. */
     final class Node {
         final int id;
         final Machine machine;
         VirtualHost host;
         Router router;
-        /** While this is set, the archive's writer does nothing. */
-        boolean archiveStalled;
+        final RouterFile file = new RouterFile();
+        final HostFaults faults = new HostFaults(world);
 
-        /** The archive's next read sees the store as it is, and takes this long to say so. */
-        long nextReadMillis;
-
-        /** From its next start, its file gives closed ports for its peers. */
-        boolean cannotDial;
-
-        boolean lacksFirstDesk;
-
-        /** From its next start, in place of the usual one. */
-        DeskChange firstDesk;
-
-        /** From its next start, its file gives its venues this logonName. */
-        String logonName;
-
-        /** From its next start, it logs on to its venues with this password. */
-        String password;
-
-        /** While this is set, nothing passes on the connections that it opens to its peers. */
-        boolean dialsCut;
-
-        private Runnable release;
         private Loop loop;
         private Front front;
 
@@ -558,104 +436,10 @@ final class Routers {
 
         void start() {
             host = machine.start();
-            router = new Router(withStallableArchive(), ownSettings(), Tactics.STANDARD, stores.apply(host));
+            router = new Router(
+                    faults.around(host), file.edited(settings.apply(id)), Tactics.STANDARD, stores.apply(host));
             loop = host.newLoop("api");
             front = router.front(loop);
-        }
-
-        private RouterSettings ownSettings() {
-            RouterSettings all = settings.apply(id);
-            Membership listed = all.membership();
-            List<Address> peers = IntStream.range(0, nodes.size())
-                    .mapToObj(peer -> cannotDial && peer != id
-                            ? new Address("r" + peer, 2)
-                            : listed.routers().get(peer))
-                    .toList();
-            return new RouterSettings(
-                    new Membership(id, peers, listed.shards(), listed.replicas(), listed.founders()),
-                    all.dataDir(),
-                    all.witnessDir(),
-                    all.peerTls(),
-                    all.replication(),
-                    all.venues().stream()
-                            .map(venue -> new RouterSettings.VenueEndpoint(
-                                    logonName == null
-                                            ? venue.terms()
-                                            : venue.terms().loggingOnAs(logonName),
-                                    venue.adapter(),
-                                    new VenueAddress(
-                                            venue.address().name(),
-                                            venue.address().orders(),
-                                            venue.address().feed(),
-                                            venue.address().settings(),
-                                            password),
-                                    venue.tls()))
-                            .toList(),
-                    lacksFirstDesk || firstDesk != null ? () -> firstDesk : all.firstDesk(),
-                    all.keepInMemoryMillis(),
-                    all.archive(),
-                    all.answers(),
-                    all.batching());
-        }
-
-        private Host withStallableArchive() {
-            InvocationHandler calls = (proxy, method, arguments) -> {
-                Object result = method.invoke(host, arguments);
-                Object worker = method.getName().equals("newWorker") ? arguments[0] : "";
-                if (result instanceof Network network) {
-                    return withCuttableDials(network);
-                } else if (worker.equals("archive-read-0")) {
-                    return slowable((Executor) result);
-                }
-                return worker.equals("archive-write-0") ? stallable((Executor) result) : result;
-            };
-            return (Host) Proxy.newProxyInstance(Host.class.getClassLoader(), new Class<?>[] {Host.class}, calls);
-        }
-
-        private Network withCuttableDials(Network real) {
-            return new Network() {
-                @Override
-                public Listener listen(Loop on, Address address, Supplier<Connection.Handler> handlers) {
-                    return real.listen(on, address, handlers);
-                }
-
-                @Override
-                public void connect(Loop on, Address address, Connection.Handler handler) {
-                    boolean toPeer = address.host().matches("r\\d+");
-                    (toPeer ? new SeverableNetwork(real, () -> dialsCut) : real).connect(on, address, handler);
-                }
-            };
-        }
-
-        private Executor stallable(Executor worker) {
-            Deque<Runnable> waiting = new ArrayDeque<>();
-            release = () -> {
-                while (!archiveStalled && !waiting.isEmpty()) {
-                    worker.execute(waiting.remove());
-                }
-            };
-            return task -> {
-                waiting.add(task);
-                release.run();
-            };
-        }
-
-        /** A virtual thread that has waited for a disk runs ahead of the world, and only its answer is late. */
-        private Executor slowable(Executor worker) {
-            return task -> worker.execute(() -> {
-                if (nextReadMillis > 0) {
-                    Machine slow = world.machine("slow disk");
-                    slow.disk().setSyncDelay(exactly(nextReadMillis));
-                    nextReadMillis = 0;
-                    slow.start().disk().open(Path.of("/file")).sync();
-                }
-                task.run();
-            });
-        }
-
-        void releaseArchive() {
-            archiveStalled = false;
-            release.run();
         }
 
         <T> CompletableFuture<T> send(Function<Front, CompletableFuture<T>> call) {

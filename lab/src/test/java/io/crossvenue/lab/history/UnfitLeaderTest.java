@@ -13,7 +13,7 @@ class UnfitLeaderTest {
     void aRouterThatCannotDialIsNotReadyAndPassesTheLeadOn() {
         Routers.Node mute = routers.nodes.get(2);
         mute.host.kill();
-        mute.cannotDial = true;
+        mute.file.cannotDial = true;
         mute.start();
         routers.runFor(5_000);
         assertThat(mute.status().waitingFor()).contains("clocks");
@@ -43,7 +43,7 @@ class UnfitLeaderTest {
         other.start();
         routers.awaitReady();
 
-        last.dialsCut = true;
+        last.faults.dialsCut = true;
         routers.runFor(10_000);
 
         assertThat(routers.leader()).isNotEqualTo(last);
@@ -55,7 +55,7 @@ class UnfitLeaderTest {
     @Test
     void aRouterThatLacksTheFirstDeskLeavesTheFirstTermToAnother() {
         routers.nodes.forEach(node -> node.machine.powerOff());
-        routers.nodes.subList(0, 2).forEach(node -> node.lacksFirstDesk = true);
+        routers.nodes.subList(0, 2).forEach(node -> node.file.lacksFirstDesk = true);
 
         routers.nodes.forEach(Routers.Node::startAsCreated);
 

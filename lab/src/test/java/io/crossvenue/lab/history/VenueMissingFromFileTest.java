@@ -45,7 +45,7 @@ class VenueMissingFromFileTest {
                 new DeskChange.PutTraders(List.of(Routers.ANN))));
         tradeAtBirchAndStop();
 
-        routers.nodes.forEach(node -> node.firstDesk = first);
+        routers.nodes.forEach(node -> node.file.firstDesk = first);
         routers.nodes.forEach(Routers.Node::startAsCreated);
 
         assertNothingTradesUntilBirchIsWaived(shards);
