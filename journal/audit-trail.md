@@ -8,7 +8,9 @@
 | An asynchronous log appender | It either blocks or drops lines without saying where, and its bound is not in bytes. |
 | A bounded queue and a thread of its own | Chosen (`AuditFiles`). The API thread hands over the bytes that it already has. |
 
-A key can be pasted into any field, and a chosen key has no form to look for. So each word that is long enough is hashed and looked up in the desk. That misses one that is run together with other letters, and hashing every part of a word would take 231 hashes for one UUID. So `KeyScrubber` also remembers the valid keys that its callers have used, and looks for those with a rolling hash.
+A key can be pasted into any field, and a chosen key has no form to look for. So each word that is long enough is hashed and looked up in the desk. That misses one that is run together with other letters, and hashing every part of a word would take 231 hashes for one UUID. So `KeyScrubber` also learns the valid keys that its callers have used, and looks for those with a rolling hash.
+At first it kept those keys as plain text, so a heap dump had every key that had sent a change. `KeyPrints` now keeps the hashes of a key's first 16 characters and of the whole.
+A hash of every length would find a shortened key exactly, but would let a guessed beginning be extended one character at a time. So a shortened key is hidden up to the end of its value.
 
 A submit's line has about 430 bytes. On a router with only the first compiler, the trail's thread used 27 µs for each, beside the API thread's 105 µs.
 Fully compiled, in a loop, making a line took 5.7 to 9.2 µs. Scanning its text once in place of twice, and reading only the start of the answer, together brought that to 4.8 to 5.1 µs.

@@ -1,0 +1,54 @@
+package io.crossvenue.api.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.config.Keys;
+import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Limits;
+import io.crossvenue.core.desk.Role;
+import io.crossvenue.core.desk.Trader;
+import java.lang.ref.WeakReference;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class KeyScrubberTest {
+    private static final String SHORT = "the-trading-desks-key";
+    private static final String LONG = SHORT + "&its-longer-twin";
+    private static final Desk DESK = Desk.of(new DeskChange.PutTraders(List.of(new Trader(
+            "ann", Role.TRADER, Stream.of(SHORT, LONG).map(Keys::hash).toList(), Limits.UNSET))));
+
+    private final KeyScrubber keys = new KeyScrubber();
+
+    @Test
+    void itDoesNotKeepAKeyThatItHides() {
+        WeakReference<String> used = useACopyOf(SHORT);
+        System.gc();
+
+        assertThat(used.get()).isNull();
+        assertThat(keys.scrub("a" + SHORT + "z", DESK)).isEqualTo("a[a key]z");
+    }
+
+    @Test
+    void aKeyThatBeginsWithAnotherIsHiddenWholeOrCutShort() {
+        keys.noteUse(SHORT, DESK);
+        keys.noteUse(LONG, DESK);
+
+        assertThat(keys.scrub("a" + LONG + "z", DESK)).isEqualTo("a[a key]z");
+        assertThat(keys.scrub("\"a" + SHORT + "&its-lo\",\"size\":5", DESK)).isEqualTo("\"a[a key]\",\"size\":5");
+    }
+
+    @Test
+    void aKeyRightBehindOneThatIsCutShortIsHiddenToo() {
+        keys.noteUse(SHORT, DESK);
+
+        assertThat(keys.scrub("a" + SHORT.substring(0, 17) + SHORT + "z", DESK)).isEqualTo("a[a key]z");
+    }
+
+    private WeakReference<String> useACopyOf(String key) {
+        String copy = String.valueOf(key.toCharArray());
+        keys.noteUse(copy, DESK);
+        return new WeakReference<>(copy);
+    }
+}
