@@ -50,6 +50,8 @@ class OversightTest {
         assertFound("list --id same --as T1", busted);
         assertFound("list --contract C2 --as T0", missed);
         assertFound("list --contract C2 --as T1");
+        assertThat(terminal.refused("list --contract CO")).contains("unknown contract 'CO'");
+        assertThat(terminal.refused("admin orders --trader TO")).contains("unknown trader 'TO'");
         assertThat(terminal.refused("list --status done")).contains("status");
         assertThat(terminal.refused("admin execution --key " + CLUSTER.key(0))).contains("operator");
 

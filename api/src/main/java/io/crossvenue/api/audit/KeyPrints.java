@@ -1,6 +1,5 @@
 package io.crossvenue.api.audit;
 
-import java.util.stream.IntStream;
 import io.crossvenue.config.Keys;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -10,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Finds keys anywhere in a text, while it keeps only hashes of them. It hashes how each key begins, and the whole of it. A hash of

@@ -2,6 +2,8 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.Words;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.router.front.Cursor;
@@ -9,6 +11,7 @@ import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Lists and searches of orders. */
 final class OrderListCalls {
@@ -52,6 +55,31 @@ final class OrderListCalls {
                 query.time("to", Long.MAX_VALUE));
         Refusal.require(filter.fromMicros() < filter.toMicros(), "from must be before to");
         Refusal.require(!(openOnly && filter.wantsFinished()), "open=true rules out a final status");
+        if (whyUnknown(filter, front.desk()) == null) {
+            return search(call, query, filter);
+        }
+        // The name may have just been added through another router.
+        return front.confirmDesk().thenCompose(desk -> {
+            Refusal unknown = whyUnknown(filter, desk);
+            return unknown == null ? search(call, query, filter) : CompletableFuture.failedFuture(unknown);
+        });
+    }
+
+    /** A misspelt name must not read as having no orders. A retired contract's name is known while its orders are kept. */
+    private static @Nullable Refusal whyUnknown(OrderFilter filter, Desk desk) {
+        String contract = filter.contract();
+        if (!contract.isEmpty()
+                && desk.contract(contract) == null
+                && desk.ends().retired(contract) == null) {
+            return new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract " + Words.quoted(contract));
+        }
+        return filter.trader().isEmpty() || desk.trader(filter.trader()) != null
+                ? null
+                : new Refusal(RefusalCode.NOT_FOUND, "unknown trader " + Words.quoted(filter.trader()));
+    }
+
+    private CompletableFuture<HttpAnswer> search(HttpCall call, Query query, OrderFilter filter) {
+        String trader = filter.trader();
         String by = call.trader().name();
         CompletableFuture<Front.Page> found;
         if (filter.plain() && trader.equals(by)) {

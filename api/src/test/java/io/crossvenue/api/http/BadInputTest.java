@@ -139,6 +139,7 @@ class BadInputTest {
             GET | /v1/orders?limit=1001        | 400 | limit must be a whole number from 1 to 1000
             GET | /v1/orders?limit=1&limit=2   | 400 | limit is given more than once
             GET | /v1/orders?cursor=!          | 400 | cursor is not one
+            GET | /v1/orders?contract=C9       | 400 | unknown contract 'C9'
             GET | /v1/books/C0?outcom=no       | 400 | unknown parameter
             GET | /v1/books/C9                 | 404 | unknown contract
             GET | /v1/fills?from=monday        | 400 | from must be an RFC 3339 time
