@@ -42,6 +42,9 @@ two or three times before it is dismissed, and must have the cores to do so.
 
 In `FloodsEndTest`'s model the open orders fell from 90,185 to none.
 
+**Over FIX, through a failover.** Ten sessions each resent 6,000 orders at once to three routers on two cores, and the leader was killed at the 500th dismissal. All were final after 18 s: 45,507 dismissed, and 14,493 filled, as the venue's record agreed.
+Under the next leader, 3,000 of the dismissed were sent again over FIX and 500 over HTTP, and all were refused for good. The rejections gave a wrong cause, "a router may have refused it before", and now name the flood.
+
 ## What failed
 
 - **A table with one place for each id** left 1,451 open in the model. Two ids that shared a place pushed each other out for ever. Eight places mended it.

@@ -37,3 +37,4 @@ Three routers with two shards and six venues shared three cores of a busy machin
 ## What is left
 
 After most routers have rebooted, a front checks no key until every shard has had a leader, and so refuses renewals. A shard that has a leader counts that time against its leases. The error is towards cancelling.
+Stopping the leases' clock for that time was weighed, and rejected. A router that cannot check a key cannot tell a live bot from a dead one, and the live one can neither cancel nor move its quotes, so the lapse is all that protects it.

@@ -144,7 +144,8 @@ final class OrderEntry {
                                                     : Answers.NOT_ACCEPTED,
                                             refusal));
                             if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                                reject(stale(terms));
+                                // Before its deadline, only a flood can have dismissed it.
+                                reject(isPastDeadline(terms) ? stale(terms) : refusal);
                             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
                                 rejectMessage(Answers.NOT_ACCEPTED, refusal);
                             } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {
@@ -159,12 +160,15 @@ final class OrderEntry {
                         });
     }
 
+    private boolean isPastDeadline(Terms terms) {
+        return sessionContext.front().clockMicros() > terms.options().deadlineMicros();
+    }
+
     private Refusal stale(Terms terms) {
-        long deadlineMicros = terms.options().deadlineMicros();
         String why;
-        if (sessionContext.front().clockMicros() <= deadlineMicros) {
+        if (!isPastDeadline(terms)) {
             why = "a router may have refused it before";
-        } else if (deadlineMicros == origin.staleAtMicros()) {
+        } else if (terms.options().deadlineMicros() == origin.staleAtMicros()) {
             why = "the message was first sent over 2 minutes ago";
         } else {
             why = "ValidUntilTime(62) has passed";

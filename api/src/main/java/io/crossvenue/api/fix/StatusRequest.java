@@ -6,10 +6,12 @@ import io.crossvenue.api.fix.report.Trade;
 import io.crossvenue.api.fix.report.TradeCapture;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.fix.FixWriter;
 import io.crossvenue.fix.Tag;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -74,7 +76,12 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
         };
         Runnable end = () -> {
             if (listing.end() == 0) {
-                sessionContext.answers().noOrders(request, reference(request, true));
+                unknownSymbol(request.filter())
+                        .ifPresentOrElse(
+                                why -> sessionContext
+                                        .answers()
+                                        .rejectMessage(request.origin(), Answers.UNKNOWN_SECURITY, why),
+                                () -> sessionContext.answers().noOrders(request, reference(request, true)));
             }
             done.run();
         };
@@ -122,9 +129,20 @@ record StatusRequest(SessionContext sessionContext, Runnable done) {
                     }
                 },
                 () -> {
-                    capture.completed(listing.end());
+                    int reports = listing.end();
+                    unknownSymbol(request.filter())
+                            .filter(why -> reports == 0)
+                            .ifPresentOrElse(capture::unknownSymbol, () -> capture.completed(reports));
                     done.run();
                 });
+    }
+
+    /** A misspelt name must not read as having no orders. Ask after the search, whose reads bring the desk up to date. */
+    private Optional<String> unknownSymbol(ApplicationRequest.Filter filter) {
+        Desk desk = sessionContext.front().desk();
+        return Optional.ofNullable(filter.symbol())
+                .filter(symbol -> !desk.knowsContract(symbol))
+                .map(desk::whyNoContract);
     }
 
     private void refuse(ApplicationRequest request, int reason, String why) {

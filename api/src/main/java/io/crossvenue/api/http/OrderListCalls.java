@@ -65,12 +65,10 @@ final class OrderListCalls {
         });
     }
 
-    /** A misspelt name must not read as having no orders. A retired contract's name is known while its orders are kept. */
+    /** A misspelt name must not read as having no orders. */
     private static @Nullable Refusal whyUnknown(OrderFilter filter, Desk desk) {
         String contract = filter.contract();
-        if (!contract.isEmpty()
-                && desk.contract(contract) == null
-                && desk.ends().retired(contract) == null) {
+        if (!contract.isEmpty() && !desk.knowsContract(contract)) {
             return new Refusal(RefusalCode.UNKNOWN_CONTRACT, "unknown contract " + Words.quoted(contract));
         }
         return filter.trader().isEmpty() || desk.trader(filter.trader()) != null

@@ -216,8 +216,18 @@ class FixRecoveryTest {
 
         bench.pass(25 * 3_600);
         alice.send("AF", "584=m|585=1|55=RAIN");
-        alice.send("AF", "584=n|585=1|55=HAIL");
+        alice.send("AF", "584=n|585=1|55=SNOW|54=2");
         assertThat(alice.heard(584, 11, 911, 912)).containsExactly("584=m 11=open 912=Y", "584=n 911=0 912=Y");
+    }
+
+    @Test
+    void aMisspeltSymbolDoesNotReadAsHavingNoOrdersOrTrades() {
+        RawTrader alice = caughtUp();
+
+        alice.send("AF", "584=n|585=1|55=HAIL");
+        assertThat(alice.heard(35, 380, 58)).containsExactly("35=j 380=2 58=unknown contract 'HAIL'");
+        alice.send("AD", "568=t|569=1|55=HAIL");
+        assertThat(alice.heard(749, 750)).containsExactly("749=0 750=0", "749=1 750=2");
     }
 
     @Test

@@ -6,10 +6,13 @@ import static io.crossvenue.core.Refusal.Kind.OUTCOME_UNKNOWN;
 import static io.crossvenue.core.Refusal.Kind.UNAVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.ledger.CancelCommand;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
@@ -17,6 +20,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.virtual.World;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -128,6 +132,21 @@ class OrderEntryTest {
                 .asString()
                 .startsWith("150=8 39=8")
                 .contains(cause);
+        assertThat(cluster.all()).isEmpty();
+    }
+
+    @Test
+    void aPendingOrderThatAFloodDismissesIsRejectedWithThatCause() {
+        cluster.down = true;
+        alice.send("D", "97=Y|11=a|" + BUY_100);
+        assertThat(alice.heard(150)).containsExactly("150=A");
+
+        long dismissed = DismissedIds.fingerprint(new OrderKey("alice", "RAIN", "a"));
+        cluster.apply(new CancelCommand.DismissIds(List.of(dismissed), Long.MAX_VALUE));
+        cluster.down = false;
+        bench.pass(1);
+
+        assertThat(alice.heard(39, 103, 58)).singleElement().asString().startsWith("39=8 103=8 58=an overloaded shard");
         assertThat(cluster.all()).isEmpty();
     }
 

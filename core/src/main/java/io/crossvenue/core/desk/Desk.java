@@ -302,6 +302,11 @@ public final class Desk {
         return contracts.byName.get(name);
     }
 
+    /** Whether orders may be kept under this name: it is a contract's, or still taken by one that has retired. */
+    public boolean knowsContract(String name) {
+        return contract(name) != null || ends.retired(name) != null;
+    }
+
     /** For a refusal, when the desk has no contract of this name. */
     public String whyNoContract(String name) {
         return ends.retired(name) == null ? "unknown contract '" + name + "'" : "contract " + name + " has retired";

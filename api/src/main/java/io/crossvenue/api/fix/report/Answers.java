@@ -17,6 +17,7 @@ public final class Answers {
     // BusinessRejectReasons.
     public static final int NOT_ACCEPTED = 0;
     private static final int UNKNOWN_ID = 1;
+    public static final int UNKNOWN_SECURITY = 2;
     public static final int UNSUPPORTED_TYPE = 3;
     public static final int NOT_AVAILABLE = 4;
     // CxlRejReasons and OrdRejReasons.

@@ -17,6 +17,7 @@ public record TradeCapture(MessageSink sink, ApplicationRequest.Trades request) 
     private static final int COMPLETED = 1;
     private static final int REJECTED = 2;
     private static final int SUCCESSFUL = 0;
+    private static final int UNKNOWN_INSTRUMENT = 1;
     private static final int OTHER = 99;
     private static final int CANCEL = 1;
     private static final int REPLACE = 2;
@@ -31,6 +32,10 @@ public record TradeCapture(MessageSink sink, ApplicationRequest.Trades request) 
 
     public void rejected(String why) {
         sink.send("AQ", out -> acknowledge(out, OTHER, REJECTED).text(Tag.TEXT, why));
+    }
+
+    public void unknownSymbol(String why) {
+        sink.send("AQ", out -> acknowledge(out, UNKNOWN_INSTRUMENT, REJECTED).text(Tag.TEXT, why));
     }
 
     public void report(Order order, Trade trade, boolean last) {
