@@ -38,7 +38,7 @@ On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no pos
 ## The statement
 
 It works back from the present rows through the kept orders. Its first form changed days that were over: profit was a running total at the present mark, a corrected result moved the whole payout, and retiring a contract blanked its rows.
-Now a result keeps the words that it replaced, a retired row stays out of sight until its name is freed, and profit is what the day realized. That needs the cost at each cut-off.
+Now a result keeps the words that it replaced, a withdrawal is one more dated word, a retired row stays out of sight until its name is freed, and profit is what the day realized. That needs the cost at each cut-off.
 
 | Option | Result |
 |---|---|

@@ -7,4 +7,7 @@ The position then showed 100 on alder and −100 carried, with no profit, and `c
 
 **Cause.** `Positions.adjust` takes the size off what is carried, and nothing compares the two first.
 
-**Not fixed.** The contract's shard should refuse it where the trader has never had carried size. The opposite adjustment frees the position, but [spoils its cost](undone-adjustment-moves-the-cost.md). There is no test yet.
+**Fix.** The contract's shard is asked first (`ContractChecks.checkCarried`), and refuses a size that is not a part of what is carried. The adjustment is saved only if no operator has changed the desk since, so two cannot place the same size.
+Refusing only where nothing was ever carried would have let a wrong size or sign through. The price of the strict rule is that opposite parts on two venues must be booked as ordinary adjustments.
+
+**Tests.** `PositionCommandsTest`, and `BusyFoldersTest` on the folders of earlier releases.

@@ -7,4 +7,7 @@
 
 **Cause.** `Positions.adjust` books the opposite as a sale at the moving average, which the first adjustment has already moved.
 
-**Not fixed.** An adjustment that names the one that it undoes could be booked as a bust is. There is no test yet.
+**Fix.** `admin unadjust` books an undo, which positions and statements treat as a bust. Its id is made from the adjustment's, so the rule that an id is booked once also makes a repeat harmless.
+Taking every exact opposite for an undo was rejected, since a transfer back at the same price is a real trade. Deleting the adjustment would have changed earlier statements, and let a late repeat book it again.
+
+**Tests.** `StatementTest`, `PositionCommandsTest`, and `ContractEndsTest` for a repair after a restore.

@@ -77,6 +77,7 @@ class HeldUpRequestsTest {
                     "bookAdjustment",
                     "{'id':'held','trader':'T0','contract':'C15','venue':'alder','size':5,'price':'0.5'}",
                     ""),
+            new Call("undoAdjustment", "", "booked"),
             new Call("waiveVenue", "", "alder"),
             new Call("handOver", "", ""),
             new Call("vouchWithout", "{'router':0}", ""),
@@ -128,6 +129,12 @@ class HeldUpRequestsTest {
                     0, new Call("submitOrder", TERMS + "'clientOrderId':'" + name.toLowerCase(Locale.ROOT) + "'}", ""));
             NAMES.put(name, order.path("orderId").asText());
         }
+        done(
+                0,
+                new Call(
+                        "bookAdjustment",
+                        "{'id':'booked','trader':'T0','contract':'C15','venue':'alder','size':5,'price':'0.5'}",
+                        ""));
         NAMES.put("KEY", done(0, new Call("issueKey", "{}", "T1")).path("keyId").asText());
     }
 

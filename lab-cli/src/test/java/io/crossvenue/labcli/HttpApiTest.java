@@ -224,6 +224,12 @@ class HttpApiTest {
                 "{'clientOrderId':'for','contract':'C0','side':'sell','size':5,'limit':'0.99','timeInForce':'ioc','reduceOnly':true}",
                 "T1");
         api.call(200, operator, "sumPositions", "", "by=event");
+        api.call(
+                200,
+                operator,
+                "bookAdjustment",
+                "{'id':'a3','trader':'T1','contract':'C1','venue':'alder','size':5,'price':'0.40'}");
+        api.call(200, operator, "undoAdjustment", "", "a3");
         api.call(200, operator, "withdrawResults", "", "SNOW");
         api.call(200, operator, "resolveContract", "{'payout':'1'}", "SNOW");
         api.call(200, operator, "retireContract", "", "SNOW");

@@ -54,6 +54,42 @@ class PositionCommandsTest {
     }
 
     @Test
+    void aCloseWithNoPriceGoesAsFarAsTheLimitOnDistanceAllows() throws Exception {
+        CLUSTER.setBook("alder", "C3", "0.40 500", "0.50 500");
+        terminal.await("book C3", "alder 0.50");
+        terminal.ok("admin limits --trader T1 --distance 0.05");
+
+        terminal.ok("admin adjust T1 C3 alder 30 0.25 --id long");
+        assertThat(terminal.json("close C3 --as T1").path("limit").asText()).isEqualTo("0.35");
+        terminal.ok("admin adjust T1 C3 alder -30 0.25 --id short");
+        assertThat(terminal.json("close C3 --trader T1").path("limit").asText()).isEqualTo("0.55");
+    }
+
+    @Test
+    void sizeThatWasNeverCarriedCannotBeGivenAVenue() throws Exception {
+        assertThat(terminal.refused("admin adjust T0 C4 alder 100 0.50 --carried --id slip"))
+                .contains("T0 has no carried size in C4");
+        assertThat(terminal.json("positions C4").path("positions")).isEmpty();
+    }
+
+    @Test
+    void undoingAnAdjustmentRestoresTheCostAndTheProfitOnce() throws Exception {
+        terminal.ok("admin adjust T0 C5 alder 10 0.385 --fee 0.06 --id right");
+        String before = terminal.ok("positions C5");
+        terminal.ok("admin adjust T0 C5 alder 100 0.05 --fee 1 --id wrong");
+
+        String undone = terminal.ok("admin unadjust wrong");
+
+        assertThat(terminal.ok("admin unadjust wrong")).isEqualTo(undone);
+        terminal.ok("admin adjust T0 C5 alder 100 0.05 --fee 1 --id wrong");
+        assertThat(terminal.ok("positions C5")).isEqualTo(before);
+        assertThat(terminal.refused("admin unadjust wrong~undo")).contains("book it again under a new id");
+        assertThat(terminal.refused("admin adjust T0 C5 alder 1 0.05 --id right~undo"))
+                .contains("letters, digits");
+        assertThat(terminal.refused("admin unadjust other")).contains("unknown adjustment 'other'");
+    }
+
+    @Test
     void anOrderTakesOnlyWhatAVenuesCashCovers() throws Exception {
         CLUSTER.control("cedar", "PUT", "/settings", Map.of("cash", 10));
         CLUSTER.setBook("cedar", "C1", "", "0.40 500");

@@ -2,27 +2,51 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.AdjustmentJson;
 import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Booking and listing adjustments to positions. */
+/** Booking, undoing and listing adjustments to positions. */
 final class AdjustmentCalls {
     private static final int PAGE = 100;
 
     private final DeskEditor editor;
+    private final Front front;
 
-    AdjustmentCalls(DeskEditor editor) {
+    AdjustmentCalls(DeskEditor editor, Front front) {
+        this.front = front;
         this.editor = editor;
     }
 
     CompletableFuture<HttpAnswer> book(HttpCall call) {
         Adjustment asked = AdjustmentJson.read(
                 call.body(AdjustmentJson.FIELDS), call.trader().name());
-        return editor.change(call, new DeskChange.Adjust(List.of(asked)))
-                .thenApply(desk -> HttpAnswer.ok(
-                        DeskEditor.known("adjustment", asked.id(), desk.adjustments()::get), AdjustmentJson::booked));
+        DeskChange change = new DeskChange.Adjust(List.of(asked));
+        Desk basis = editor.desk();
+        // Only the contract's shard knows what is carried. Its answer holds only until another adjustment is booked.
+        return answer(
+                asked,
+                asked.carried() && basis.adjustments().get(asked.id()) == null
+                        ? front.checkCarried(basis.version(), asked)
+                                .thenCompose(fits -> editor.amend(call, basis, change))
+                        : editor.change(call, change));
+    }
+
+    CompletableFuture<HttpAnswer> undo(HttpCall call) {
+        Adjustment undo =
+                booked(editor.desk(), call.path("id")).undo(call.trader().name());
+        return answer(undo, editor.change(call, new DeskChange.Adjust(List.of(undo))));
+    }
+
+    private static CompletableFuture<HttpAnswer> answer(Adjustment asked, CompletableFuture<Desk> saved) {
+        return saved.thenApply(desk -> HttpAnswer.ok(booked(desk, asked.id()), AdjustmentJson::booked));
+    }
+
+    private static Adjustment booked(Desk desk, String id) {
+        return DeskEditor.known("adjustment", id, desk.adjustments()::get);
     }
 
     CompletableFuture<HttpAnswer> list(HttpCall call) {

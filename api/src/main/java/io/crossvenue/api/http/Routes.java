@@ -227,8 +227,9 @@ final class Routes {
         operator(DELETE, "/contracts/:contract/resolution", "withdrawResults", bare(ends::withdrawResults));
         operator(DELETE, "/contracts/:contract", "retireContract", bare(ends::retire));
         upload("/v1/admin/contracts", "uploadContracts", listings::upload);
-        AdjustmentCalls adjustments = new AdjustmentCalls(editor);
+        AdjustmentCalls adjustments = new AdjustmentCalls(editor, apiThread.front());
         operator(POST, "/adjustments", "bookAdjustment", adjustments::book);
+        operator(DELETE, "/adjustments/:id", "undoAdjustment", bare(adjustments::undo));
         operator(GET, "/adjustments", "listAdjustments", adjustments::list);
         operator(GET, "/traders", "listTraders", traders::list);
         upload("/v1/admin/traders", "uploadTraders", traders::upload);

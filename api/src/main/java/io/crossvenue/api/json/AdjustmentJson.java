@@ -2,6 +2,7 @@ package io.crossvenue.api.json;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Names;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Terms;
@@ -15,6 +16,7 @@ public final class AdjustmentJson {
     private AdjustmentJson() {}
 
     public static Adjustment read(JsonFields body, String by) {
+        Names.check("id", body.text("id")); // So that it cannot pass for an undo.
         Adjustment adjustment = new Adjustment(
                         body.text("id"),
                         body.text("trader"),

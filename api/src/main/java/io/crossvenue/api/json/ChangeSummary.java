@@ -120,7 +120,8 @@ public final class ChangeSummary {
     }
 
     private static String payout(Payout payout) {
-        return payout.contract() + " pays " + Dollars.priceText(payout.price())
+        return payout.contract()
+                + (payout.isWithdrawal() ? " has no result" : " pays " + Dollars.priceText(payout.price()))
                 + (payout.venue().equals(Payout.ALL_VENUES) ? "" : " on " + payout.venue());
     }
 

@@ -1,5 +1,7 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
@@ -98,6 +100,11 @@ abstract class FixOnlyFront implements Front {
 
     @Override
     public CompletableFuture<?> checkRetirement(String contract) {
+        return checkListings(List.of());
+    }
+
+    @Override
+    public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
         return checkListings(List.of());
     }
 

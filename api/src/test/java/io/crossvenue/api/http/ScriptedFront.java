@@ -6,10 +6,12 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.desk.Role;
@@ -173,6 +175,11 @@ final class ScriptedFront implements Front {
 
     /** Stands for whatever happens while a shard's answer is on its way. */
     volatile Runnable afterRetirementCheck = () -> {};
+
+    @Override
+    public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
+        return checkListings(List.of());
+    }
 
     @Override
     public CompletableFuture<?> checkRetirement(String contract) {

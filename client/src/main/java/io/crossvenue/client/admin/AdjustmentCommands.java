@@ -72,6 +72,17 @@ final class AdjustmentCommands {
         }
     }
 
+    @Command(name = "unadjust", description = "Undo an adjustment, at its own price. A repeat changes nothing.")
+    static final class Undo extends OperatorCommand {
+        @Parameters(paramLabel = "ID", description = "The adjustment's id.")
+        String id;
+
+        @Override
+        protected void run(ApiClient api) throws IOException, InterruptedException {
+            show(api.call("DELETE", admin("adjustments", id), null), (out, undo) -> out.table(List.of(undo), COLUMNS));
+        }
+    }
+
     @Command(name = "adjustments", description = "List the adjustments that have been booked.")
     static final class Show extends OperatorCommand {
         @Option(names = "--trader", description = "Only this trader's.")

@@ -26,6 +26,7 @@ import picocli.CommandLine.Command;
             ExecutionCommand.class,
             ReconcileCommand.class,
             AdjustmentCommands.Book.class,
+            AdjustmentCommands.Undo.class,
             AdjustmentCommands.Show.class,
             ListingCommands.Venues.class,
             ListingCommands.SetVenue.class,

@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +21,9 @@ import picocli.CommandLine.Parameters;
         name = "close",
         description = "Close a position on every venue where it is held. It exits with 1 if some is left.")
 public final class CloseCommand extends OrderCommands.Waiting {
+    /** How many prices it tries while the market moves away between its look at the book and its order. */
+    private static final int PRICES_MAX = 5;
+
     @Parameters(index = "0", paramLabel = "CONTRACT", description = "Its name.")
     String contract;
 
@@ -29,7 +31,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
             index = "1",
             arity = "0..1",
             paramLabel = "LIMIT",
-            description = "The worst price of YES, net of fees. Default: any.")
+            description = "The worst price of YES, net of fees. Default: any that the limit on distance allows.")
     @Nullable
     String limit;
 
@@ -51,8 +53,8 @@ public final class CloseCommand extends OrderCommands.Waiting {
         if (parts.isEmpty()) {
             err().println("crossvenue: nothing is held in " + contract);
         }
-        close(api, "sell", "0", parts.stream());
-        close(api, "buy", "1", parts.stream().map(BigDecimal::negate));
+        close(api, false, parts.stream());
+        close(api, true, parts.stream().map(BigDecimal::negate));
         if (!noWait && !parts(api).isEmpty()) {
             err().println("crossvenue: some of the position is still held; see 'positions'");
             failAfterwards();
@@ -60,25 +62,48 @@ public final class CloseCommand extends OrderCommands.Waiting {
     }
 
     /** Closes the parts that are above 0. */
-    private void close(ApiClient api, String side, String anyPrice, Stream<BigDecimal> parts)
-            throws IOException, InterruptedException {
+    private void close(ApiClient api, boolean buys, Stream<BigDecimal> parts) throws IOException, InterruptedException {
         long size = parts.filter(part -> part.signum() > 0)
                 .reduce(BigDecimal.ZERO, BigDecimal::add)
                 .setScale(0, RoundingMode.CEILING)
                 .longValueExact();
         if (size > 0) {
-            JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
-                    .put("contract", contract)
-                    .put("side", side)
-                    .put("size", Math.min(size, Sizes.whole(Terms.SIZE_MAX)))
-                    .put("limit", Objects.requireNonNullElse(limit, anyPrice))
-                    .put("timeInForce", "ioc")
-                    .put("reduceOnly", true)
-                    .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
-            String path =
-                    trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
-            follow(api, api.call("POST", path, order), OrderCommands::isFinal);
+            follow(
+                    api,
+                    limit == null ? submitAtMarket(api, buys, size) : submit(api, buys, size, limit),
+                    OrderCommands::isFinal);
         }
+    }
+
+    private JsonNode submitAtMarket(ApiClient api, boolean buys, long size) throws IOException, InterruptedException {
+        BoldestLimit boldest = new BoldestLimit(api, contract, trader);
+        String price = boldest.of(buys);
+        for (int tried = 1; ; tried++) {
+            try {
+                return submit(api, buys, size, price);
+            } catch (IllegalStateException refused) {
+                String next = boldest.of(buys);
+                if (next.equals(price) || tried == PRICES_MAX) {
+                    throw refused;
+                }
+                price = next;
+            }
+        }
+    }
+
+    private JsonNode submit(ApiClient api, boolean buys, long size, String price)
+            throws IOException, InterruptedException {
+        JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
+                .put("contract", contract)
+                .put("side", buys ? "buy" : "sell")
+                .put("size", Math.min(size, Sizes.whole(Terms.SIZE_MAX)))
+                .put("limit", price)
+                .put("timeInForce", "ioc")
+                .put("reduceOnly", true)
+                .put("enterBy", api.now().plus(OrderCommands.ENTER_WITHIN).toString());
+        String path =
+                trader == null ? OrderCommands.ORDERS : "/v1/admin/traders/" + ApiClient.escape(trader) + "/orders";
+        return api.call("POST", path, order);
     }
 
     /** What is held on each venue that has any. */

@@ -28,6 +28,9 @@ public record Adjustment(
         boolean carried) {
     private static final int NOTE_LENGTH_MAX = 300;
 
+    /** An undo's id is that of its adjustment with this ending, which no operator's id can have. So each is undone only once. */
+    private static final String UNDO = "~undo";
+
     public Adjustment(
             String id,
             String trader,
@@ -44,10 +47,26 @@ public record Adjustment(
 
     /** Throws a {@link Refusal} unless it is valid as input. */
     public Adjustment checked() {
-        Names.check("id", id);
+        Names.check("id", originalId());
         Refusal.require(size != 0, "size must not be 0; it is negative for a sale");
         Refusal.require(note.length() <= NOTE_LENGTH_MAX, "note may have at most " + NOTE_LENGTH_MAX + " characters");
         return this;
+    }
+
+    /** The opposite adjustment, which takes this one out at its own price, as a bust does a fill. */
+    public Adjustment undo(String operator) {
+        Refusal.require(
+                !isUndo(), "an undo cannot be undone; to have the adjustment back, book it again under a new id");
+        return new Adjustment(id + UNDO, trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried);
+    }
+
+    public boolean isUndo() {
+        return id.endsWith(UNDO);
+    }
+
+    /** The id of the adjustment that it undoes, or else its own. */
+    String originalId() {
+        return isUndo() ? id.substring(0, id.length() - UNDO.length()) : id;
     }
 
     public boolean sameTermsAs(Adjustment other) {

@@ -71,7 +71,10 @@ public final class Adjustments {
         Map<String, @Nullable Adjustment> added = new HashMap<>();
         Map<String, @Nullable List<Adjustment>> positions = new HashMap<>();
         for (Adjustment asked : adjustments) {
-            Adjustment booked = asked.atMicros() == 0 ? asked.booked(asked.by(), atMicros) : asked;
+            // An undo is dated after its adjustment, whatever the clock says.
+            Adjustment original = get(asked.originalId());
+            long dueMicros = original == null ? atMicros : Math.max(atMicros, original.atMicros() + 1);
+            Adjustment booked = asked.atMicros() == 0 ? asked.booked(asked.by(), dueMicros) : asked;
             if (get(booked.id()) == null && added.putIfAbsent(booked.id(), booked) == null) {
                 positions
                         .computeIfAbsent(position(booked.contract(), booked.trader()), key -> new ArrayList<>(at(key)))

@@ -34,6 +34,7 @@ public final class ContractEnds {
     /** The names of the contracts that have a result on any venue. */
     public Iterator<String> resolved() {
         return resolutions.values().stream()
+                .filter(resolution -> !resolution.isEmpty())
                 .map(resolution -> resolution.words().get(0).contract())
                 .iterator();
     }
@@ -68,11 +69,13 @@ public final class ContractEnds {
         return new ContractEnds(resolutions.with(edits), retired);
     }
 
-    ContractEnds dropping(String contract, Predicate<Payout> dropped) {
-        Resolution kept = resolution(contract).without(dropped);
-        Map<String, @Nullable Resolution> edit = new HashMap<>();
-        edit.put(contract, kept.isEmpty() ? null : kept);
-        return new ContractEnds(resolutions.with(edit), retired);
+    ContractEnds withdrawing(String contract, Predicate<Payout> withdrawn, long atMicros) {
+        return resolving(
+                resolution(contract).words().stream()
+                        .filter(withdrawn)
+                        .map(Payout::withdrawal)
+                        .toList(),
+                atMicros);
     }
 
     ContractEnds retiring(List<Retired> names, long atMicros) {

@@ -47,7 +47,7 @@ public final class ContractRules {
             throw new Refusal(
                     RefusalCode.ID_IN_USE,
                     "adjustment " + asked.id()
-                            + " has been booked with other terms; to change it, book the difference under a new id");
+                            + " has been booked with other terms; to change it, undo it and use a new id");
         }
         Desk.known("trader", desk::trader, asked.trader());
         Desk.known("venue", desk::venue, asked.venue());

@@ -399,7 +399,8 @@ public final class Desk {
             ends = ends.resolving(resolve.rows(), atMicros);
         } else if (change instanceof DeskChange.WithdrawResults withdraw) {
             Contract contract = known("contract", this::contract, withdraw.contract());
-            ends = ends.dropping(contract.name(), word -> !word.reported() || contract.on(word.venue()) == null);
+            ends = ends.withdrawing(
+                    contract.name(), word -> !word.reported() || contract.on(word.venue()) == null, atMicros);
         } else if (change instanceof DeskChange.Retire retire) {
             retire(retire.rows(), atMicros);
         } else if (change instanceof DeskChange.FreeNames free) {

@@ -174,14 +174,19 @@ public final class DeskRepair {
                 DeskChange.Adjust::new,
                 lost.adjustments().all().stream()
                         .filter(adjustment -> kept.adjustments().get(adjustment.id()) == null)
+                        .filter(adjustment -> !bookedAgain(adjustment.originalId()))
                         .filter(adjustment -> repaired.contract(adjustment.contract()) != null));
         lost.adjustments().all().stream()
-                .filter(other -> {
-                    Adjustment own = kept.adjustments().get(other.id());
-                    return own != null && !own.sameTermsAs(other);
-                })
+                .filter(other -> bookedAgain(other.id()))
                 .limit(DeskChanges.NAMED_ROWS_MAX)
                 .forEach(other -> leftOut.add("adjustment " + other.id() + ", because its id has been booked again"));
+    }
+
+    /** Whether the two branches have different adjustments under this id. */
+    private boolean bookedAgain(String id) {
+        Adjustment own = kept.adjustments().get(id);
+        Adjustment other = lost.adjustments().get(id);
+        return own != null && other != null && !own.sameTermsAs(other);
     }
 
     private <T> void restoreRows(String what, Function<List<T>, DeskChange> put, Stream<T> missing) {

@@ -1,10 +1,10 @@
 package io.crossvenue.core.desk;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * venue or for all. Both are kept, because a venue repeats its word at every reconnection, and that must not undo an
  * operator's correction.
  *
- * @param replaced the latest of the words that these have replaced, the oldest first, which statements of earlier days need
+ * @param replaced the latest of the words that no longer stand and of their withdrawals, the oldest first. Statements of earlier days need them.
  */
 public record Resolution(List<Payout> words, List<Payout> replaced) {
     public static final Resolution NONE = new Resolution(List.of(), List.of());
@@ -48,24 +48,26 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
                 .orElse(null);
     }
 
-    /** When the last word was saved; 0 if there is none. */
+    /** When the last word was saved or withdrawn; 0 if there is none. */
     public long lastMicros() {
-        return words.stream().mapToLong(Payout::atMicros).max().orElse(0);
+        return history().mapToLong(Payout::atMicros).max().orElse(0);
     }
 
     /** A new word is dated after all others, whatever the clock says. One that has a date replaces only an older one. */
     Resolution with(Payout word, long nowMicros) {
         Payout dated = word.atMicros() == 0 ? word.at(Math.max(nowMicros, lastMicros() + 1)) : word;
-        return isNews(dated)
-                ? new Resolution(
-                        Stream.concat(words.stream().filter(old -> !dated.replaces(old)), Stream.of(dated))
-                                .toList(),
-                        latest(Stream.concat(replaced.stream(), words.stream().filter(dated::replaces))))
-                : this;
+        if (!isNews(dated)) {
+            return this;
+        }
+        List<Payout> standing = new ArrayList<>();
+        List<Payout> past = new ArrayList<>(replaced);
+        words.forEach(old -> (dated.replaces(old) ? past : standing).add(old));
+        (dated.isWithdrawal() ? past : standing).add(dated);
+        return new Resolution(List.copyOf(standing), latest(past.stream()));
     }
 
     boolean isNews(Payout dated) {
-        return words.stream().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
+        return history().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
     }
 
     /** As it stood just before that time. */
@@ -80,12 +82,6 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
     /** Saving these in turn makes this resolution. */
     Stream<Payout> history() {
         return Stream.concat(replaced.stream(), words.stream());
-    }
-
-    Resolution without(Predicate<Payout> dropped) {
-        return new Resolution(
-                words.stream().filter(dropped.negate()).toList(),
-                replaced.stream().filter(dropped.negate()).toList());
     }
 
     private static List<Payout> latest(Stream<Payout> old) {

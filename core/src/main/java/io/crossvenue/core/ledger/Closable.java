@@ -69,16 +69,14 @@ public final class Closable {
                         byVenue(ledger, key.trader(), key.contract(), terms, 0).getOrDefault(venue, 0L));
     }
 
-    /** How much of a new or amended order could trade. Throws a {@link Refusal} if none could. */
-    static long require(Ledger ledger, OrderKey key, Terms terms, long amended) {
+    /** Throws a {@link Refusal} if a new or amended order has nothing to close. */
+    static void require(Ledger ledger, OrderKey key, Terms terms, long amended) {
         ledger.positions().requireComplete();
-        long size = Math.min(terms.size(), total(ledger, key, terms, amended));
-        if (size == 0) {
+        if (total(ledger, key, terms, amended) == 0) {
             throw new Refusal(
                     RefusalCode.NOTHING_TO_CLOSE,
                     whyNothing(ledger.positions().of(key.trader(), key.contract()), key, terms));
         }
-        return size;
     }
 
     private static String whyNothing(TraderPosition position, OrderKey key, Terms terms) {

@@ -40,7 +40,7 @@ public sealed interface PositionCommand extends Command {
                         key.trader(),
                         key.contract(),
                         withOpenBuys
-                                - positions.of(key.trader(), key.contract()).openBuy());
+                                - positions.of(key.trader(), key.contract()).open(Side.BUY));
             }
             if (last) {
                 positions.endCarrying();

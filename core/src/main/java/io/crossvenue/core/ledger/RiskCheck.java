@@ -65,8 +65,11 @@ public final class RiskCheck {
         }
         Limits limits = desk.limitsOf(key.trader());
         boolean closes = terms.options().reduceOnly();
-        long size = closes ? Closable.require(ledger, key, terms, replaced) : terms.size();
-        if (limits.orderSize() != 0 && size > limits.orderSize()) {
+        if (closes) {
+            Closable.require(ledger, key, terms, replaced);
+        }
+        // A close counts whole here, since the position may grow to its size while it works.
+        if (limits.orderSize() != 0 && terms.size() > limits.orderSize()) {
             throw new Refusal(RefusalCode.SIZE_LIMIT, "size is over the limit of " + Sizes.text(limits.orderSize()));
         }
         int atStake = terms.side() == Side.BUY ? terms.limit() : Dollars.ONE - terms.limit();
@@ -78,7 +81,7 @@ public final class RiskCheck {
                             + Dollars.moneyText(limits.orderValueMicros()));
         }
         if (limits.position() != 0 || limits.deskPosition() != 0) {
-            positions(ledger, key, terms, size, stored, ledger.orders().byNumber(replaced));
+            positions(ledger, key, terms, stored, ledger.orders().byNumber(replaced));
         }
     }
 
@@ -144,21 +147,18 @@ public final class RiskCheck {
                 .admits(intent);
     }
 
-    /** Open orders count whole, unknown children included. A close passes a limit whose position it only brings nearer to 0. */
-    private static void positions(
-            Ledger ledger, OrderKey key, Terms terms, long size, Holding stored, @Nullable Order amended) {
+    /**
+     * Open orders count whole, unknown children included, but closes count only as far as the venues hold something to close.
+     * A close passes a limit if it and the other open closes can only bring that position nearer to 0.
+     */
+    private static void positions(Ledger ledger, OrderKey key, Terms terms, Holding stored, @Nullable Order amended) {
         Limits limits = ledger.desk().limitsOf(key.trader());
         Side side = terms.yesSide();
         boolean closes = terms.options().reduceOnly();
-        // Busted size is never routed again.
-        long busted = amended != null && ledger.rules().atLeast(LedgerRules.FROM_0_4)
-                ? amended.filled() - amended.netFilled()
-                : 0;
-        long added = amended == null || closes
-                ? size - TraderPosition.unfilled(amended)
-                : size - busted - Exposure.most(amended, side, stored.throughVersion());
         TraderPosition own = ledger.positions().of(key.trader(), key.contract());
-        if (limits.position() != 0 && !(closes && side.cost(own.size()) + size <= 0)) {
+        long added = closes ? addedByClose(own, terms, amended) : addedByOrder(ledger, terms, stored, amended);
+        if (limits.position() != 0
+                && !(closes && side.cost(own.size()) + own.tradable().closing(side) + added <= 0)) {
             long reach = ledger.positions().complete()
                     ? side.cost(own.size()) + own.open(side)
                     : reachByArchive(ledger, key, side, stored);
@@ -167,15 +167,30 @@ public final class RiskCheck {
         if (limits.deskPosition() != 0) {
             ledger.positions().requireComplete();
             DeskHolding all = ledger.positions().in(key.contract());
-            if (!(closes && side.cost(all.size()) + size <= 0)) {
+            if (!(closes && side.cost(all.size()) + all.tradable().closing(side) + added <= 0)) {
                 requireWithin(
                         RefusalCode.DESK_POSITION_LIMIT,
                         "the desk's position in ",
                         key,
-                        side.cost(all.size()) + all.open(side) + added,
+                        side.cost(all.size()) + all.tradable().all(side) + added,
                         limits.deskPosition());
             }
         }
+    }
+
+    private static long addedByOrder(Ledger ledger, Terms terms, Holding stored, @Nullable Order amended) {
+        if (amended == null) {
+            return terms.size();
+        }
+        // Busted size is never routed again.
+        long busted = ledger.rules().atLeast(LedgerRules.FROM_0_4) ? amended.filled() - amended.netFilled() : 0;
+        return terms.size() - busted - Exposure.most(amended, terms.yesSide(), stored.throughVersion());
+    }
+
+    private static long addedByClose(TraderPosition own, Terms terms, @Nullable Order amended) {
+        long unfilled = Math.max(0, terms.size() - (amended == null ? 0 : amended.filled()));
+        return own.plusOpen(terms, unfilled - TraderPosition.unfilled(amended)).open(terms.yesSide())
+                - own.open(terms.yesSide());
     }
 
     private static void requireWithin(RefusalCode code, String whose, OrderKey key, long reach, long limit) {

@@ -25,8 +25,16 @@ public record Booking(String venue, long size, int price, long feeMicros) {
                 fill.feeMicros());
     }
 
+    /** The trade that it books, or that it takes out if it is an undo. */
     public static Booking of(Adjustment adjustment) {
-        return new Booking(adjustment.venue(), adjustment.size(), adjustment.price(), adjustment.feeMicros());
+        int sign = adjustment.isUndo() ? -1 : 1;
+        return new Booking(
+                adjustment.venue(), sign * adjustment.size(), adjustment.price(), sign * adjustment.feeMicros());
+    }
+
+    /** What is left of it after a bust. */
+    Booking busted() {
+        return new Booking(venue, 0, price, 0);
     }
 
     /** What stood of the trade that a correction concerns, after the order's first so many corrections. Its size is 0 if nothing did. */

@@ -1,7 +1,6 @@
 package io.crossvenue.core.position;
 
 import io.crossvenue.core.order.GrowingList;
-import io.crossvenue.core.order.Side;
 import java.util.Arrays;
 import java.util.List;
 
@@ -12,12 +11,8 @@ import java.util.List;
  * @param byVenue the sizes, by the places of their venues in the list of a {@link PositionFormat}
  */
 @SuppressWarnings("ArrayRecordComponent") // It is copied before each change.
-public record DeskHolding(long size, long openBuy, long openSell, List<String> traders, long[] byVenue) {
-    static final DeskHolding NONE = new DeskHolding(0, 0, 0, List.of(), new long[0]);
-
-    public long open(Side side) {
-        return side == Side.BUY ? openBuy : openSell;
-    }
+public record DeskHolding(long size, OpenSizes tradable, List<String> traders, long[] byVenue) {
+    static final DeskHolding NONE = new DeskHolding(0, OpenSizes.NONE, List.of(), new long[0]);
 
     DeskHolding after(String trader, TraderPosition was, TraderPosition now, List<String> venues) {
         long[] sizes = Arrays.copyOf(byVenue, venues.size());
@@ -29,17 +24,16 @@ public record DeskHolding(long size, long openBuy, long openSell, List<String> t
                         sizes[venues.indexOf(part.venue())] += part.cost().size());
         return new DeskHolding(
                 size + now.size() - was.size(),
-                openBuy + now.openBuy() - was.openBuy(),
-                openSell + now.openSell() - was.openSell(),
+                tradable.plus(now.tradable(), 1).plus(was.tradable(), -1),
                 now.hasTraded() && !was.hasTraded() ? GrowingList.plus(traders, trader) : traders,
                 sizes);
     }
 
     DeskHolding onlyOpenOrders() {
-        return new DeskHolding(0, openBuy, openSell, List.of(), NONE.byVenue);
+        return new DeskHolding(0, tradable, List.of(), NONE.byVenue);
     }
 
     boolean isEmpty() {
-        return traders.isEmpty() && openBuy == 0 && openSell == 0;
+        return traders.isEmpty() && tradable.isEmpty();
     }
 }

@@ -55,7 +55,8 @@ public enum Grouping {
 
         void addByVenue(TraderPosition position) {
             position.parts()
-                    .forEach(part -> add(part.venue(), new TraderPosition(part.cost(), List.of(part), 0, 0, 0)));
+                    .forEach(part ->
+                            add(part.venue(), new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE)));
             if (position.carried() != 0) {
                 add("", TraderPosition.NONE.plusCarried(position.carried()));
             }

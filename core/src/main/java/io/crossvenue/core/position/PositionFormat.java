@@ -24,8 +24,10 @@ final class PositionFormat {
                     .signed(part.feesMicros());
         }
         return out.signedSize(position.carried())
-                .size(position.openBuy())
-                .size(position.openSell())
+                .size(position.ordered().buy())
+                .size(position.ordered().sell())
+                .size(position.ordered().closingBuy())
+                .size(position.ordered().closingSell())
                 .toBytes();
     }
 
@@ -39,8 +41,7 @@ final class PositionFormat {
                 in.list(from -> new TraderPosition.Part(
                         venues.get(from.intNumber()), cost(from), from.signed(), from.signed())),
                 in.signedSize(),
-                in.size(),
-                in.size());
+                new OpenSizes(in.size(), in.size(), in.size(), in.size()));
     }
 
     private static ByteWriter cost(ByteWriter out, Cost cost) {

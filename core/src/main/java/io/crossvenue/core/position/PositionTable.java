@@ -93,8 +93,7 @@ final class PositionTable {
         byte[] old = own.get(contract);
         TraderPosition was = PositionFormat.read(old, venues);
         TraderPosition now = change.apply(was);
-        byte[] row =
-                now.hasTraded() || now.openBuy() != 0 || now.openSell() != 0 ? PositionFormat.write(now, venues) : null;
+        byte[] row = now.hasTraded() || !now.ordered().isEmpty() ? PositionFormat.write(now, venues) : null;
         own.put(contract, row);
         count(trader, contract, old, -1);
         count(trader, contract, row, 1);

@@ -9,6 +9,8 @@ import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -146,7 +148,9 @@ public final class Positions {
     public void deskChanged(Desk before, Desk next, List<String> retired) {
         next.ends().freedSince(before.ends()).forEach(table::forgetRetired);
         // Adjustments also go when a retired name is freed, and by then they are part of a lasting total.
-        before.adjustments().notIn(next.adjustments()).stream()
+        List<Adjustment> gone = new ArrayList<>(before.adjustments().notIn(next.adjustments()));
+        Collections.reverse(gone);
+        gone.stream()
                 .filter(lost -> before.contract(lost.contract()) != null && next.contract(lost.contract()) != null)
                 .forEach(lost -> adjust(lost, -1, next));
         next.adjustments().notIn(before.adjustments()).forEach(added -> adjust(added, 1, next));
@@ -167,11 +171,7 @@ public final class Positions {
                     desk,
                     position -> archived(order)
                             ? position.plusCarried(order.netYesSince(bookedThrough))
-                            : withTrades(
-                                    position.plusOpen(order.terms().yesSide(), opened),
-                                    order,
-                                    firstFill,
-                                    firstCorrection));
+                            : withTrades(position.plusOpen(order.terms(), opened), order, firstFill, firstCorrection));
         }
         if (traded) {
             retireIfGone(order.key().contract(), desk);
@@ -195,13 +195,13 @@ public final class Positions {
     private void adjust(Adjustment adjustment, int sign, Desk desk) {
         if (start != null && OrderIds.shardOfContract(adjustment.contract(), start.shards()) == start.shard()) {
             Booking trade = Booking.of(adjustment);
-            Booking nothing = new Booking(trade.venue(), 0, trade.price(), 0);
+            boolean adds = (sign > 0) != adjustment.isUndo();
             change(
                     adjustment.trader(),
                     adjustment.contract(),
                     desk,
-                    position -> (sign > 0 ? position.plus(trade) : position.corrected(trade, nothing))
-                            .plusCarried(adjustment.carried() ? -sign * trade.size() : 0));
+                    position -> (adds ? position.plus(trade) : position.corrected(trade, trade.busted()))
+                            .plusCarried(adjustment.carried() ? -sign * adjustment.size() : 0));
             retireIfGone(adjustment.contract(), desk);
         }
     }

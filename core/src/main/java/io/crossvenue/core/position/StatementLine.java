@@ -35,11 +35,12 @@ final class StatementLine {
         opening = stake.cost().size();
         closing = opening;
         for (Adjustment each : stake.adjustments()) {
-            add(new CostHistory.Entry(
-                    each.atMicros(),
-                    0,
-                    null,
-                    stake.venue().isEmpty() ? new Booking("", -each.size(), 0, 0) : Booking.of(each)));
+            Booking booked = Booking.of(each);
+            Booking trade = stake.venue().isEmpty() ? new Booking("", -booked.size(), 0, 0) : booked;
+            add(
+                    each.isUndo()
+                            ? new CostHistory.Entry(each.atMicros(), 0, trade, trade.busted())
+                            : new CostHistory.Entry(each.atMicros(), 0, null, trade));
         }
     }
 

@@ -16,10 +16,10 @@ import org.jspecify.annotations.Nullable;
  * @param cost of all the parts together
  * @param parts one for each venue on which it has traded
  * @param carried size from before positions were kept, whose venue and cost are unknown
- * @param openBuy the YES that open orders may yet buy
+ * @param ordered the unfilled size of its open orders, whether or not they could trade all of it
  */
-public record TraderPosition(Cost cost, List<Part> parts, long carried, long openBuy, long openSell) {
-    static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, 0, 0);
+public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSizes ordered) {
+    static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, OpenSizes.NONE);
 
     /** One venue's share. Its cash is what was received there, less what was paid and the fees. */
     public record Part(String venue, Cost cost, long cashMicros, long feesMicros) {}
@@ -29,10 +29,26 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, long ope
     }
 
     public long open(Side side) {
-        return side == Side.BUY ? openBuy : openSell;
+        return tradable().all(side);
     }
 
-    /** What an order adds to {@link #open}. */
+    /** What the open orders may yet trade. Together, the reduce-only ones can trade no more than the venues hold. */
+    public OpenSizes tradable() {
+        if (ordered.closingBuy() == 0 && ordered.closingSell() == 0) {
+            return ordered;
+        }
+        return new OpenSizes(ordered.buy(), ordered.sell(), closable(Side.BUY), closable(Side.SELL));
+    }
+
+    private long closable(Side side) {
+        return Math.min(
+                ordered.closing(side),
+                parts.stream()
+                        .mapToLong(part -> Math.max(0, -side.cost(part.cost.size())))
+                        .sum());
+    }
+
+    /** What an order adds to {@link #ordered}. */
     public static long unfilled(@Nullable Order order) {
         if (order == null || order.isFinal()) {
             return 0;
@@ -71,21 +87,17 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, long ope
                 now.feeMicros() - was.feeMicros());
     }
 
-    TraderPosition plusOpen(Side side, long size) {
-        return new TraderPosition(
-                cost,
-                parts,
-                carried,
-                openBuy + (side == Side.BUY ? size : 0),
-                openSell + (side == Side.SELL ? size : 0));
+    /** With so much more of an order that has these terms. */
+    public TraderPosition plusOpen(Terms terms, long size) {
+        return new TraderPosition(cost, parts, carried, ordered.plus(OpenSizes.of(terms, size), 1));
     }
 
     TraderPosition plusCarried(long size) {
-        return new TraderPosition(cost, parts, carried + size, openBuy, openSell);
+        return new TraderPosition(cost, parts, carried + size, ordered);
     }
 
     TraderPosition onlyOpenOrders() {
-        return new TraderPosition(Cost.NONE, List.of(), 0, openBuy, openSell);
+        return new TraderPosition(Cost.NONE, List.of(), 0, ordered);
     }
 
     private TraderPosition change(String venue, UnaryOperator<Cost> change, long cashMicros, long feeMicros) {
@@ -101,6 +113,6 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, long ope
         next.set(
                 place,
                 new Part(venue, change.apply(old.cost), old.cashMicros + cashMicros, old.feesMicros + feeMicros));
-        return new TraderPosition(change.apply(cost), next, carried, openBuy, openSell);
+        return new TraderPosition(change.apply(cost), next, carried, ordered);
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -48,8 +49,8 @@ final class ValuationSum {
         size += unpaid;
         carried += position.carried();
         cashMicros += cash + Sizes.valueMicros(payout.orElse(0), position.carried());
-        openBuy += position.openBuy();
-        openSell += position.openSell();
+        openBuy += position.open(Side.BUY);
+        openSell += position.open(Side.SELL);
         positions++;
         unmarked += mark == Valuation.NO_MARK && unpaid != 0 ? 1 : 0;
         markMicros = mark;

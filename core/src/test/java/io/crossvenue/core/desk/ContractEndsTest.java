@@ -89,6 +89,32 @@ class ContractEndsTest {
     }
 
     @Test
+    void aCopyAndARepairBothKeepAWithdrawalWithItsDate() {
+        Desk resolved = after(FIRST, pays("", 10_000, false));
+        Desk withdrawn = after(resolved, new DeskChange.WithdrawResults("C0"));
+        Resolution results = withdrawn.ends().resolution("C0");
+
+        assertThat(withdrawn.ends().resolved()).isExhausted();
+        assertThat(results.before(results.lastMicros()).agreedPrice()).hasValue(10_000);
+        assertThat(List.of(Desk.of(withdrawn.whole(), FIRST), after(resolved, DeskRepair.of(resolved, withdrawn))))
+                .allMatch(desk -> desk.ends().resolution("C0").equals(results));
+    }
+
+    @Test
+    void aRepairPutsBackAnUndoOnlyWithItsOwnAdjustment() {
+        Desk booked = after(FIRST, adjust("a1", 7));
+        Desk lost = after(
+                booked,
+                new DeskChange.Adjust(List.of(booked.adjustments().get("a1").undo("olga"))));
+        Desk other = after(FIRST, adjust("a1", 20));
+
+        assertThat(after(booked, DeskRepair.of(booked, lost)).adjustments().netYes("ann", "C0"))
+                .isZero();
+        assertThat(after(other, DeskRepair.of(other, lost)).adjustments().netYes("ann", "C0"))
+                .isEqualTo(20_00);
+    }
+
+    @Test
     void aRepairRevivesNoRetiredContractWhicheverBranchRetiredIt() {
         Desk retired = after(FIRST, RETIRE, contract("NEXT", "S0"));
         Desk other = after(FIRST, contract("C1", "S1"));

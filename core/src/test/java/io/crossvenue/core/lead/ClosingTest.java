@@ -149,6 +149,44 @@ class ClosingTest {
                 .isEqualTo(2_000_00);
     }
 
+    @ParameterizedTest
+    @CsvSource({"IOC", "GTC"})
+    void aCloseIsHeldToTheLimitOnSizeBecauseThePositionMayGrow(TimeInForce timeInForce) {
+        hold("first", "A", 10);
+        shard.change(new DeskChange.SetLimits("", new Limits(100, 0, 0, 0, 0, 0)));
+
+        assertThatThrownBy(() -> shard.submit(sell(101, 9_700, timeInForce, true)))
+                .hasMessageContaining("size is over the limit of 100");
+    }
+
+    @Test
+    void anOversizedCloseCountsAgainstColleaguesOnlyForWhatIsHeld() {
+        hold("first", "A", 10);
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 0, 1_000)));
+        shard.submit(sell(1_000_000, 9_700, TimeInForce.GTC, true));
+        hold("second", "A", 300);
+        OrderKey theirs = new OrderKey("U", "C", "theirs");
+
+        assertThat(shard.ledger.positions().of("T", "C").open(Side.SELL)).isEqualTo(310_00);
+        assertThatThrownBy(() -> shard.leader.submit(theirs, sell(1_001, 9_800, TimeInForce.GTC, false), TestShard.NEW))
+                .hasMessageContaining("could reach 1001,");
+        shard.leader.submit(theirs, sell(1_000, 9_800, TimeInForce.GTC, false), TestShard.NEW);
+    }
+
+    @Test
+    void closesThatTogetherTakeTheDeskPastZeroAreHeldToItsLimit() {
+        hold("first", "A", 100);
+        shard.change(new DeskChange.Adjust(List.of(
+                new Adjustment("long", "U", "C", "A", 100_00, 5_000, 0, "", "ops", 0),
+                new Adjustment("short", "U", "C", "B", -100_00, 5_000, 0, "", "ops", 0))));
+        shard.change(new DeskChange.SetLimits("", new Limits(0, 0, 0, 0, 0, 0, 0, 10)));
+        Terms close = sell(100, 9_700, TimeInForce.GTC, true);
+        shard.submit(close);
+
+        assertThatThrownBy(() -> shard.leader.submit(new OrderKey("U", "C", "theirs"), close, TestShard.NEW))
+                .hasMessageContaining("the desk's position in C could reach 100,");
+    }
+
     @Test
     void closingOneSideOfAHedgeCountsTowardsThePositionLimit() {
         hold("first", "A", 100);

@@ -43,6 +43,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -127,6 +128,9 @@ class BusyFoldersTest extends ReleasedFolders {
         for (Valuation row : held.stream().filter(each -> each.carried() != 0).toList()) {
             Adjustment placing = new Adjustment(
                     row.name(), "ann", row.name(), "alder", row.carried(), 5_000, 0, "", "operator", 0, true);
+            assertThat(LongStream.of(row.carried(), row.carried() + Long.signum(row.carried()), -row.carried())
+                            .mapToObj(size -> mayPlace(routers, row.name(), size)))
+                    .containsExactly(true, false, false);
             routers.ask(front -> front.change("operator", new DeskChange.Adjust(List.of(placing))));
             Valuation placed = routers.ask(front -> front.positions("ann", row.name(), "", 1))
                     .rows()
@@ -136,6 +140,12 @@ class BusyFoldersTest extends ReleasedFolders {
             assertThat(placed.byVenue()).isEqualTo(Map.of("alder", row.size()));
             assertThat(placed.averageMicros()).isPresent();
         }
+    }
+
+    private static boolean mayPlace(Routers routers, String contract, long size) {
+        Adjustment placing = new Adjustment("try", "ann", contract, "alder", size, 5_000, 0, "", "operator", 0, true);
+        return routers.ask(front ->
+                front.checkCarried(front.desk().version(), placing).handle((fits, refusal) -> refusal == null));
     }
 
     /** The position limit leaves room for just what the orders' fills and open sizes have not taken. */

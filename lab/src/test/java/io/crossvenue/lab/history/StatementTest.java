@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
 import io.crossvenue.core.position.Statement;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
@@ -43,6 +44,40 @@ class StatementTest {
         routers.runFor(2 * RETENTION_MILLIS);
         long late = cut();
         assertThat(routers.ask(front -> front.stakes("ann", late)).get(0).all()).isEmpty();
+    }
+
+    @Test
+    void aWithdrawnResultIsTakenBackOnTheDayOfItsWithdrawal() {
+        adjust("in", 100, 4_000);
+        long first = cut();
+        resolve(10_000);
+        long second = cut();
+        change(new DeskChange.WithdrawResults("C0"));
+        long third = cut();
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+        resolve(0);
+
+        assertThat(rows(routers, first, second)).containsExactly("C0,alder,100,0,0,0,0.00,100.00,100.00,0,0.00,60.00");
+        assertThat(rows(routers, second, third))
+                .containsExactly("C0,alder,0,0,0,0,0.00,-100.00,-100.00,100,40.00,-60.00");
+        assertThat(rows(routers, third, cut())).containsExactly("C0,alder,100,0,0,0,0.00,0.00,0.00,0,0.00,-40.00");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100", "-4", "-10", "-100"})
+    void anUndoRestoresTheCostAndLeavesEarlierDaysAlone(long wrong) {
+        long first = cut();
+        adjust("right", 10, 4_000);
+        adjust("wrong", wrong, 500);
+        long second = cut();
+        List<String> firstDay = rows(routers, first, second);
+
+        Adjustment booked = routers.ask(Front::confirmDesk).adjustments().get("wrong");
+        change(new DeskChange.Adjust(List.of(booked.undo("ops"))));
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+
+        assertThat(rows(routers, first, second)).isEqualTo(firstDay);
+        assertThat(rows(routers, first, cut())).containsExactly("C0,alder,0,2,10,0,0.00,0.00,-4.00,10,4.00,0.00");
     }
 
     @Test

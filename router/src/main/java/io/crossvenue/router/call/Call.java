@@ -4,6 +4,7 @@ import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
@@ -181,4 +182,7 @@ public sealed interface Call {
 
     /** For the contract's shard. Answered with {@link Notice.DeskAt}, or refused while the contract is still in use. */
     record CheckRetirement(String contract) implements Call {}
+
+    /** For the contract's shard. Answered with {@link Notice.DeskAt}, or refused unless that much size is carried. */
+    record CheckCarried(Adjustment adjustment) implements Call {}
 }

@@ -6,9 +6,11 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
@@ -416,6 +418,13 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<?> checkListings(List<Contract> contracts) {
         return deskCalls.checkListings(contracts);
+    }
+
+    @Override
+    public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
+        int shard = shardOf(adjustment.contract());
+        return call(shard, "", new Call.AwaitDesk(basis), Notice.DeskAt.class)
+                .thenCompose(current -> call(shard, "", new Call.CheckCarried(adjustment), Notice.DeskAt.class));
     }
 
     @Override

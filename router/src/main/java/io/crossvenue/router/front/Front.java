@@ -3,9 +3,11 @@ package io.crossvenue.router.front;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.OrderSelection;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
@@ -227,6 +229,9 @@ public interface Front {
 
     /** Fails with {@code CONFLICT} while the contract has an open order, a live child, or a position with no result. */
     CompletableFuture<?> checkRetirement(String contract);
+
+    /** Fails with {@code CONFLICT} unless the trader has that much carried size, with all adjustments up to that version of the desk. */
+    CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment);
 
     default CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route) {

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.desk;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractRules;
 import io.crossvenue.core.desk.Desk;
@@ -10,6 +11,7 @@ import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.Relisting;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Sizes;
 import io.crossvenue.router.shard.leader.LeaderTerm;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +56,26 @@ public final class ContractChecks {
                 .unfinished(name)
                 .or(() -> unpaid(name).map(held -> held + "; resolve the contract first"))
                 .map(why -> name + " cannot retire while " + why));
+    }
+
+    /** The same for an adjustment that gives carried size a venue. If its id has been booked, shard 0 judges it as a repeat. */
+    public void checkCarried(Adjustment asked) {
+        ContractRules.check(ahead().desk(), new DeskChange.Adjust(List.of(asked)));
+        ahead().positions().requireComplete();
+        long carried = ahead().positions().of(asked.trader(), asked.contract()).carried();
+        boolean fits = Math.min(0, carried) <= asked.size() && asked.size() <= Math.max(0, carried);
+        if (!fits && ahead().desk().adjustments().get(asked.id()) == null) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    carried == 0
+                            ? asked.trader() + " has no carried size in " + asked.contract()
+                            : "%s has %s carried in %s, and %s is no part of that; book parts that offset each other as ordinary adjustments"
+                                    .formatted(
+                                            asked.trader(),
+                                            Sizes.text(carried),
+                                            asked.contract(),
+                                            Sizes.text(asked.size())));
+        }
     }
 
     /**

@@ -26,6 +26,10 @@ record DeskHandler(
         handlers.on(Call.TakeStop.class, this::takeStop);
         handlers.on(Call.StageDesk.class, this::stage);
         handlers.on(Call.CheckListings.class, this::checkListings);
+        handlers.on(Call.CheckCarried.class, (caller, check) -> {
+            contracts.checkCarried(check.adjustment());
+            tellDesk(caller);
+        });
         handlers.on(Call.CheckRetirement.class, (caller, check) -> {
             contracts.checkRetirement(check.contract());
             tellDesk(caller);
