@@ -27,19 +27,9 @@ import org.jspecify.annotations.Nullable;
  * mistake is a {@link Refusal} that names its line, and then nothing is returned.
  */
 public final class DeskCsv {
-    private static final List<String> TRADER_COLUMNS = List.of(
-            "name",
-            "role",
-            "key",
-            "keyHash",
-            "orderSize",
-            "orderValue",
-            "distance",
-            "position",
-            "messagesPerSec",
-            "children",
-            "enterWithinMs",
-            "deskPosition");
+    private static final List<String> TRADER_COLUMNS = Stream.concat(
+                    Stream.of("name", "role", "key", "keyHash"), LimitsEntry.NAMES.stream())
+            .toList();
 
     /** What spreadsheets, databases and people put in a cell that has no value. */
     private static final Pattern NO_VALUE =
@@ -186,22 +176,16 @@ public final class DeskCsv {
     }
 
     private static LimitsEntry limits(Sheet.Row row) {
-        return new LimitsEntry(
-                limit(row, "orderSize", true),
-                limit(row, "orderValue", false),
-                limit(row, "distance", false),
-                limit(row, "position", true),
-                limit(row, "messagesPerSec", true),
-                limit(row, "children", true),
-                limit(row, "enterWithinMs", true),
-                limit(row, "deskPosition", true));
+        return LimitsEntry.of(column -> limit(row, column));
     }
 
-    private static @Nullable String limit(Sheet.Row row, String column, boolean whole) {
+    private static @Nullable String limit(Sheet.Row row, String column) {
         if (!row.has(column)) {
             return null;
         }
-        BigDecimal number = LimitsEntry.NONE.equalsIgnoreCase(row.text(column)) ? null : row.number(column, whole);
+        BigDecimal number = LimitsEntry.NONE.equalsIgnoreCase(row.text(column))
+                ? null
+                : row.number(column, !LimitsEntry.isInDollars(column));
         return number == null ? LimitsEntry.NONE : number.toString();
     }
 

@@ -4,6 +4,8 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.money.Dollars;
 import java.math.BigDecimal;
+import java.util.List;
+import java.util.function.Function;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,27 @@ public record LimitsEntry(
         @Nullable String deskPosition) {
     /** Removes a limit. A trader who has none of their own has the desk's. */
     public static final String NONE = "none";
+
+    /** In the order of the components. */
+    public static final List<String> NAMES = List.of(
+            "orderSize",
+            "orderValue",
+            "distance",
+            "position",
+            "messagesPerSec",
+            "children",
+            "enterWithinMs",
+            "deskPosition");
+
+    /** Asks for each limit by its name. */
+    public static LimitsEntry of(Function<String, @Nullable String> given) {
+        String[] each = NAMES.stream().map(given).toArray(String[]::new);
+        return new LimitsEntry(each[0], each[1], each[2], each[3], each[4], each[5], each[6], each[7]);
+    }
+
+    static boolean isInDollars(String name) {
+        return name.equals("orderValue") || name.equals("distance");
+    }
 
     /**
      * With those left out taken from the defaults given. {@link Limits} stores none as 0, but whoever types 0 may mean

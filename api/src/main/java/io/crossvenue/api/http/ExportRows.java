@@ -6,6 +6,10 @@ import java.util.List;
 
 /** Chooses an export's rows from the orders that it meets. Calls may block, and come one at a time. */
 interface ExportRows {
+    default String fileName() {
+        return "fills.csv";
+    }
+
     default String header() {
         return FillRows.HEADER;
     }

@@ -47,6 +47,7 @@ final class FillExport {
     private @Nullable Cursor nextAfter;
     private boolean readerGone;
     private String header = "";
+    private String fileName = "";
 
     private record Source(Cursor start, Function<Cursor, CompletableFuture<Front.Page>> page) {}
 
@@ -90,6 +91,7 @@ final class FillExport {
     private CompletableFuture<HttpAnswer> export(CompletableFuture<ExportRows> chosen) {
         return chosen.thenCompose(rows -> {
             header = rows.header();
+            fileName = rows.fileName();
             fetch(rows, sources.getFirst().start, 1);
             return done.whenComplete((answer, failure) -> close(rows));
         });
@@ -229,8 +231,8 @@ final class FillExport {
         if (nextAfter != null) {
             response.putHeader(TimingHeaders.CURSOR, nextAfter.text());
         }
-        HEAD.writeHead(
-                response.setChunked(true).putHeader("content-disposition", "attachment; filename=\"fills.csv\""));
+        HEAD.writeHead(response.setChunked(true)
+                .putHeader("content-disposition", "attachment; filename=\"" + fileName + "\""));
         response.write(header);
     }
 

@@ -2,6 +2,7 @@ package io.crossvenue.api.http;
 
 import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.api.json.JsonFields;
+import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskStop;
@@ -36,7 +37,7 @@ final class RiskCalls {
         return editor.amend(
                 call,
                 editor.desk(),
-                new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(DeskJson.LIMIT_FIELDS), old)));
+                new DeskChange.SetLimits(trader, DeskJson.changedLimits(call.body(LimitsEntry.NAMES), old)));
     }
 
     CompletableFuture<HttpAnswer> kills(HttpCall call) {

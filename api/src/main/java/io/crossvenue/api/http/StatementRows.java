@@ -39,6 +39,11 @@ final class StatementRows implements ExportRows {
     }
 
     @Override
+    public String fileName() {
+        return "statement.csv";
+    }
+
+    @Override
     public String header() {
         return "trader,contract,venue,opening,trades,bought,sold,fees,payouts,cash,closing,cost,profit\r\n";
     }

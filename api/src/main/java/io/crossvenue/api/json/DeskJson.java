@@ -31,15 +31,6 @@ import java.util.function.ObjLongConsumer;
 
 /** Contracts, venues, traders, limits and kill switches, as operators send and see them. */
 public final class DeskJson {
-    public static final List<String> LIMIT_FIELDS = List.of(
-            "orderSize",
-            "orderValue",
-            "distance",
-            "position",
-            "messagesPerSec",
-            "children",
-            "enterWithinMs",
-            "deskPosition");
     private static final List<String> RATE_FIELDS = List.of("quadratic", "notional", "flat");
     private static final List<String> LISTING_FIELDS = List.of("venue", "symbol", "outcome");
     private static final int KEY_ID_LENGTH = 12;
@@ -53,16 +44,7 @@ public final class DeskJson {
 
     /** Those that the body leaves out stay as they were. */
     public static Limits changedLimits(JsonFields body, Limits old) {
-        return new LimitsEntry(
-                        body.numberOrWord("orderSize"),
-                        body.numberOrWord("orderValue"),
-                        body.numberOrWord("distance"),
-                        body.numberOrWord("position"),
-                        body.numberOrWord("messagesPerSec"),
-                        body.numberOrWord("children"),
-                        body.numberOrWord("enterWithinMs"),
-                        body.numberOrWord("deskPosition"))
-                .over(old);
+        return LimitsEntry.of(body::numberOrWord).over(old);
     }
 
     /** With {@code onlyThese}, the body's listings are all that the contract has. */

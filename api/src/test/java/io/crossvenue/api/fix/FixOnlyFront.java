@@ -1,10 +1,10 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.core.desk.Adjustment;
-import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.DeskVersion;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Execution;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.config.Keys;
+import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
@@ -352,7 +352,7 @@ class DeskEditorTest {
     @Test
     void aLimitOfZeroIsRefusedAndNoneRemovesIt() throws Exception {
         for (String path : List.of("/v1/admin/limits", "/v1/admin/traders/alice/limits")) {
-            for (String limit : DeskJson.LIMIT_FIELDS) {
+            for (String limit : LimitsEntry.NAMES) {
                 String body = "{\"" + limit + "\":%s}";
                 JsonNode none = TestServer.json(server.call("PATCH", path, OPERATOR, body.formatted("\"none\"")));
                 server.call("PATCH", path, OPERATOR, body.formatted(limit.equals("distance") ? "0.5" : "5"));

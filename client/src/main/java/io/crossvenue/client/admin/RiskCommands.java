@@ -1,8 +1,8 @@
 package io.crossvenue.client.admin;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.crossvenue.api.json.DeskJson;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.config.LimitsEntry;
 import io.crossvenue.core.Refusal;
 import java.io.IOException;
 import java.util.List;
@@ -103,7 +103,7 @@ final class RiskCommands {
             if (trader == null) {
                 show(
                         changing ? api.call("PATCH", admin("limits"), change) : api.get(admin("limits")),
-                        (out, limits) -> out.table(List.of(limits), String.join(" ", DeskJson.LIMIT_FIELDS)));
+                        (out, limits) -> out.table(List.of(limits), String.join(" ", LimitsEntry.NAMES)));
             } else {
                 Refusal.require(changing, "give a limit to change; 'admin traders' shows each trader's");
                 show(api.call("PATCH", admin("traders", trader, "limits"), change), TraderCommands::print);

@@ -8,6 +8,7 @@ import io.crossvenue.client.OutcomeUnknown;
 import io.crossvenue.client.PartlyInForce;
 import io.crossvenue.client.Printer;
 import io.crossvenue.config.Keys;
+import io.crossvenue.config.LimitsEntry;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Parameters;
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
 final class TraderCommands {
     private static final String COLUMNS =
-            "name role keyIds limits/" + String.join(" limits/", DeskJson.LIMIT_FIELDS) + " payForSpeed";
+            "name role keyIds limits/" + String.join(" limits/", LimitsEntry.NAMES) + " payForSpeed";
 
     private TraderCommands() {}
 

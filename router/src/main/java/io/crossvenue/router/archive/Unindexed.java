@@ -7,11 +7,9 @@ import io.crossvenue.platform.Tables.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
@@ -177,17 +175,6 @@ final class Unindexed {
             }
         }
         return sum;
-    }
-
-    synchronized Set<String> tradersIn(String contract) {
-        int contractId = contracts.find(contract);
-        Set<String> found = new HashSet<>();
-        for (int i = 0; contractId >= 0 && i < size; i++) {
-            if (contractIds[i] == contractId && changes[i] != 0) {
-                found.add(traders.names.get(traderIds[i]));
-            }
-        }
-        return found;
     }
 
     /** Only for the writer, which needs no lock to read. Rows come nearly in key order, which makes them cheap to add. */

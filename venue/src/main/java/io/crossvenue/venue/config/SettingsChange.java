@@ -32,10 +32,6 @@ public record SettingsChange(
         return new SettingsChange(null, null, millis, null, null, null, null, null);
     }
 
-    public static SettingsChange ofReportLag(double millis) {
-        return new SettingsChange(null, null, null, null, null, millis, null, null);
-    }
-
     public static SettingsChange ofCash(BigDecimal dollars) {
         return new SettingsChange(null, null, null, null, null, null, dollars, null);
     }
