@@ -27,6 +27,11 @@ Offered 40,000 orders a second on eleven crowded cores, one run had no election,
 In the simulator a calm leader that loses power is still replaced within 50 ms, and a blocked one within 300.
 On six crowded cores, one run each of `failover` at 300 orders a second had gaps of 142 ms without an acknowledgement and 170 without a child, where 0.4.0 had 80 and 114.
 
+## A backlog of short tasks
+One `standing-book` run that collapsed [had an election](timings-after-the-redesign.md) with no fault. Its logs were not kept, and the same seed had none when it was played again, so its cause is not known.
+One way remained for a busy leader to go silent. Raft's beat is a timer, which waits behind every task that is queued, and strain excuses 2 s at most. In the simulator, a thousand tasks of 10 ms each cost the leader its term.
+A leader now looks at the clock after each task, and sends heartbeats if its beat is overdue. It judges nobody then, since its followers' answers may be waiting too. One task that computes for over 2 s is still taken for a thread that spins.
+
 ## What it costs a failover
 `failover` had [longer gaps than 0.4.0](cycle.md#beside-040) on a crowded machine. On real processes, even its kills were noticed by missing heartbeats. The followers keep the strain that the leader last reported, so a leader that is short of CPU and then stops is borne with for up to 2 s.
 

@@ -55,8 +55,6 @@ The host withheld about one core on average. Orders were still ending 30 s after
 
 It was not traced. The window follows only the time to an acknowledgement, so one guess is a queue after that, such as the streams of a follower that has fallen behind.
 
-`flood-queued` also [fails on six crowded cores](dismissing-repeats.md#measured).
-
 ## Cancels
 
 A front refused its 40,001st cancel, a FIX session its 10,001st, and a leader a trader's 20,001st waiting cancel-all. Each is now bounded by waiting. Batches take turns once 1,000 cancels are under way on a thread,

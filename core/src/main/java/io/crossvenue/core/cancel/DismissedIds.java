@@ -117,7 +117,7 @@ public record DismissedIds(List<Generation> generations) {
     public static Refusal refusal() {
         return new Refusal(
                 Refusal.Kind.NEVER_ENTERED,
-                "an overloaded shard kept refusing this order, so it was never entered, and never will be;"
+                "an overloaded shard has refused this order for good, so it was never entered, and never will be;"
                         + " if you still want it, give it a new id");
     }
 

@@ -47,14 +47,16 @@ class FloodTest {
     }
 
     @Test
-    void anOrderThatAFloodKeepsRefusingIsDismissedForGoodAndNoOtherIs() {
+    void aFloodsRefusalsAreFinalOnlyOnceItsClientsKeepRepeating() {
         Terms dated = buy(1).with(OrderOptions.NONE.withEnterByMicros(
                 routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 600_000_000));
         routers.trade("archived", 1);
         behindAFlood(Map.of());
         Map<String, Terms> repeated = Map.of("doubted", buy(1), "dated", dated, "archived", buy(1));
         routers.runFor(60_000);
-        assertThat(behindAFlood(repeated).values()).containsOnly(RefusalCode.FLOODED);
+        Map<String, Terms> withEarly = new HashMap<>(repeated);
+        withEarly.put("early", buy(1));
+        assertThat(behindAFlood(withEarly).values()).containsOnly(RefusalCode.FLOODED);
         routers.runFor(5_000);
 
         // The leader learns from the first of these that clients keep repeating.
@@ -67,15 +69,17 @@ class FloodTest {
                         entry("doubted", RefusalCode.NEVER_ENTERED),
                         entry("dated", RefusalCode.FLOODED),
                         entry("archived", RefusalCode.FLOODED),
-                        entry("new", RefusalCode.FLOODED));
+                        entry("new", RefusalCode.NEVER_ENTERED));
 
         routers.leader().host.kill();
         routers.leader();
         routers.runFor(3_000);
-        assertThat(routers.refused(routers.send(front -> front.submit(key("doubted"), buy(1))))
-                        .code())
-                .isEqualTo(RefusalCode.NEVER_ENTERED);
-        assertThat(routers.ask(front -> front.submit(key("new"), buy(1))).changed())
+        for (String id : List.of("doubted", "new")) {
+            assertThat(routers.refused(routers.send(front -> front.submit(key(id), buy(1))))
+                            .code())
+                    .isEqualTo(RefusalCode.NEVER_ENTERED);
+        }
+        assertThat(routers.ask(front -> front.submit(key("early"), buy(1))).changed())
                 .isTrue();
         assertThat(routers.ask(front -> front.submit(key("dated"), dated)).changed())
                 .isTrue();

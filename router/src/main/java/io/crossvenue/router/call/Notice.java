@@ -126,7 +126,7 @@ public sealed interface Notice {
     /**
      * The places, in a {@link Call.TurnedAway}, of the submits that made no order and never will.
      *
-     * @param manyOverdue many of the flood's submits have been refused for long enough to be dismissed, so later callers should wait for the verdict
+     * @param manyOverdue many of the flood's submits were first refused seconds ago, so later callers should wait for the verdict
      */
     record Dismissed(long id, List<Integer> places, boolean manyOverdue) implements Notice {}
 }

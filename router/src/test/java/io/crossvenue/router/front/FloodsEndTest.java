@@ -1,14 +1,14 @@
 package io.crossvenue.router.front;
 
+import io.crossvenue.router.QueueLimits;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rates are about those of a real cluster that shares five cores with its load. */
 class FloodsEndTest {
-    private static final int ATTEMPTS_PER_SEC = 12_000;
-    private static final int ORDERS_PER_SEC = 1_000;
     private static final long NEVER = Long.MAX_VALUE;
 
     /** As in the audit. */
@@ -16,25 +16,29 @@ class FloodsEndTest {
 
     @Test
     void aFloodEndsIfItsClientsDropWhatIsStale() {
-        assertThat(openAfterTheGrace(new FloodModel(ATTEMPTS_PER_SEC, ORDERS_PER_SEC, 100 * Time.MILLIS)))
-                .isZero();
+        assertThat(openAfterTheGrace(4, 100 * Time.MILLIS, QueueLimits.DEFAULT.dismissAfterMillis(), true)).isZero();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {4, 5, 9})
+    void aFloodOfClientsThatQueueEnds(int cores) {
+        assertThat(openAfterTheGrace(cores, NEVER, QueueLimits.DEFAULT.dismissAfterMillis(), true)).isZero();
+    }
+
+    /** Real routers that dismissed only repeats, after 5 s, left 8,542 open on four cores. */
     @Test
-    void aFloodOfClientsThatQueueEndsIfTheyAreRefusedBeforeTheyLosePatience() {
-        assertThat(openAfterTheGrace(new FloodModel(18_000, ORDERS_PER_SEC, NEVER)))
-                .isZero();
+    void theModelIsNoKinderThanRealProcesses() {
+        assertThat(openAfterTheGrace(4, NEVER, 5_000, false)).isGreaterThanOrEqualTo(8_542);
     }
 
-    @Test
-    void aFloodOfClientsThatQueueEndsThoughTheyHaveLostPatience() {
-        assertThat(openAfterTheGrace(new FloodModel(ATTEMPTS_PER_SEC, ORDERS_PER_SEC, NEVER)))
-                .isZero();
-    }
-
-    private static int openAfterTheGrace(FloodModel model) {
+    private static int openAfterTheGrace(int cores, long dropAfterNs, long dismissAfterMillis, boolean dismissesFirstAttempts) {
+        FloodModel model = new FloodModel(FloodModel.Costs.onCores(cores), dropAfterNs, dismissAfterMillis, dismissesFirstAttempts);
         model.runUntil(FloodModel.FLOOD_ENDS_NS);
         assertThat(model.refused()).isGreaterThan(100_000);
+                    model.runUntil(s * 1_000_000_000L);
+            System.out.print(model.open() + " ");
+        }
+        System.out.println("OPEN " + cores + dismissesFirstAttempts);
         model.runUntil(FloodModel.TRAFFIC_ENDS_NS + GRACE_NS);
         return model.open();
     }

@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.CancelCommand;
@@ -14,9 +16,11 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Refuses for good the submits that a flood has been refusing for seconds. A client must repeat an order in doubt until it
+ * Makes a flood's refusals final, once its clients keep repeating them. A client must repeat an order in doubt until it
  * has a final answer. Were taking it the only such answer, the repeats would keep the flood going. A dismissal costs a small
  * part of what an order does: see journal/dismissing-repeats.md.
+ *
+ * <p>First attempts are dismissed too. Their repeats would wait behind all the others in their clients, for up to a minute.
  */
 public final class Dismissals {
     /** Ids are forgotten in this many steps for each period of retention. */
@@ -42,47 +46,58 @@ public final class Dismissals {
         handlers.on(Call.TurnedAway.class, this::judge);
     }
 
-    private void judge(Caller caller, Call.TurnedAway call) {
-        DismissedIds earlier = term.leader.ahead().cancels().dismissed();
-        int room = knowsEveryOrder() ? earlier.room() : 0;
-        long nowNs = term.nowNs();
-        List<Integer> places = new ArrayList<>();
-        List<Long> added = new ArrayList<>();
-        for (int place = 0; place < call.keys().size(); place++) {
-            OrderKey key = call.keys().get(place);
-            long fingerprint = DismissedIds.fingerprint(key);
-            boolean known = earlier.has(fingerprint);
-            boolean due = known || (refusals.isOverdue(fingerprint, nowNs) && added.size() < room);
-            if (due && madeNoOrder(key) && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
-                places.add(place);
-                if (!known) {
-                    added.add(fingerprint);
-                }
-            }
-        }
-        boolean common = room > 0 && refusals.overdueAreCommon();
-        if (places.isEmpty() || !call.waiting()) {
-            caller.tell(new Notice.Dismissed(caller.id(), List.of(), common));
-            return;
-        }
-        if (!added.isEmpty()) {
-            host.count(RouterEvent.REPEATS_DISMISSED);
-            term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
-        }
-        term.tellWhenCommitted(caller, new Notice.Dismissed(caller.id(), places, common));
-    }
 
-    /** After a loss of history, an id that is in neither the ledger nor the archive may still have made an order. */
+    private void judge(Caller caller, Call.TurnedAway call) {
+long nowNs = term.nowNs();
+call.keys().forEach(key -> refusals.note(DismissedIds.fingerprint(key), nowNs));
+if (!call.waiting()) {
+caller.tell(verdict(caller, List.of()));
+return;
+}
+// Every key is looked up, since its order may leave memory during the read. The archive's filter spares most the disk.
+lookup.read(caller,
+orders -> call.keys().stream().filter(key -> orders.byKey(key) != null).collect(Collectors.toSet()),
+(archived, through) -> dismiss(caller, call.keys(), archived));
+}
+
+/** @param archived those of the keys whose orders the archive has */
+private void dismiss(Caller caller, List<OrderKey> keys, Set<OrderKey> archived) {
+int room = room();
+List<Integer> places = new ArrayList<>();
+List<Long> added = new ArrayList<>();
+for (int place = 0; place < keys.size(); place++) {
+OrderKey key = keys.get(place);
+long fingerprint = DismissedIds.fingerprint(key);
+boolean known = dismissed().has(fingerprint);
+if ((known || added.size() < room) && !inMemory(key) && !archived.contains(key) && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
+places.add(place);
+if (!known) { added.add(fingerprint); }
+}
+}
+if (!added.isEmpty()) {
+host.count(RouterEvent.REPEATS_DISMISSED);
+term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
+}
+term.tellWhenCommitted(caller, verdict(caller, places));
+}
+
+private Notice verdict(Caller caller, List<Integer> places) {
+return new Notice.Dismissed(caller.id(), places, room() > 0 && refusals.overdueAreCommon());
+}
+
+private int room() { return knowsEveryOrder() ? dismissed().room() : 0; }
+
+private DismissedIds dismissed() { return term.leader.ahead().cancels().dismissed(); }
+
+private boolean inMemory(OrderKey key) { return term.leader.ahead().orders().byKey(key) != null; }
+
+/** After a loss of history, an id that is in neither the ledger nor the archive may still have made an order. */
     private boolean knowsEveryOrder() {
         History history = term.leader.ahead().history();
         return !history.restart().closed()
                 && !EntryDeadline.mayHaveLostSince(history, term.wallMicros() - retentionMicros);
     }
 
-    /** It reads no disk, so it is false for a few ids that made none. Those go on being refused until they are taken. */
-    private boolean madeNoOrder(OrderKey key) {
-        return term.leader.ahead().orders().byKey(key) == null && lookup.surelyNew(key) != null;
-    }
 
     /** At least as long as the repeat of an order that did enter is recognised. */
     private long keptUntilMicros() {

@@ -31,7 +31,7 @@ public final class FirstRefusals {
     }
 
     /** Notes a refusal, and returns whether it is of an overdue repeat. */
-    public boolean isOverdue(long fingerprint, long nowNs) {
+    public boolean note(long fingerprint, long nowNs) {
         boolean overdue = millisSinceFirst(fingerprint, nowNs) >= overdueMillis;
         overdueShare += WEIGHT * ((overdue ? 1 : 0) - overdueShare);
         return overdue;
