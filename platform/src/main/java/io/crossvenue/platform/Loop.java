@@ -34,6 +34,12 @@ public interface Loop extends Executor {
     /** From now on the loop rests after each turn that had work, for as long as this says. Any thread may call it. */
     default void restBetweenTurns(Rest rest) {}
 
+    /**
+     * From now on the loop runs this check after each task or timer, in place of any earlier one. It is for what cannot wait
+     * behind a backlog of them, and must cost next to nothing.
+     */
+    default void afterEachTask(Runnable check) {}
+
     /** A number that grows while this thread computes, and stands still while it is blocked. Any thread may ask. */
     default long workDone() {
         return 0;

@@ -94,7 +94,17 @@ class FailureDetectionTest {
     }
 
     @Test
-    void aLeaderWhoseShardSpinsIsReplaced() {
+void aLeaderWithTenSecondsOfTasksAheadOfItsTimersKeepsTheLead() {
+Cluster cluster = Cluster.running(3).settled();
+
+for (int task = 0; task < 1_000; task++) {
+cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMillis(10)));
+}
+
+assertThat(terms(cluster.settled().commit(5))).hasSize(1);
+}
+
+@Test void aLeaderWhoseShardSpinsIsReplaced() {
         Cluster cluster = Cluster.running(3).settled();
         cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMinutes(1)));
 

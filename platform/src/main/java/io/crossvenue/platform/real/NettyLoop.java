@@ -23,7 +23,9 @@ final class NettyLoop implements Loop {
     private final EventLoop eventLoop;
     private final Rests rests;
     private final TimeBudget budget = new TimeBudget(this);
-    /** 0 until the thread has started. */
+    private Runnable afterEachTask = () -> {};
+
+/** 0 until the thread has started. */
     private volatile long threadId;
 
     NettyLoop(RealHost host, EventLoop eventLoop) {
@@ -80,8 +82,9 @@ final class NettyLoop implements Loop {
         rests.follow(rest);
     }
 
-    @Override
-    public long workDone() {
+    @Override public void afterEachTask(Runnable check) { afterEachTask = check; }
+
+@Override public long workDone() {
         return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 
@@ -98,7 +101,7 @@ final class NettyLoop implements Loop {
 
     /** A loop that is stopping runs nothing more, so its owner sees no cascade of closing connections. */
     private Runnable guarded(Runnable task) {
-        return () -> run(task);
+        return () -> { run(task); run(afterEachTask); };
     }
 
     void run(Runnable task) {

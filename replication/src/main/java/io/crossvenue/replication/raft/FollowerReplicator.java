@@ -188,7 +188,7 @@ final class FollowerReplicator {
         lastAnswer.heard();
     }
 
-    private void heartbeat() {
+    void heartbeat() {
         queryRoundSent = node.queryRound();
         send(base(), List.of());
     }

@@ -74,7 +74,7 @@ public final class RaftReplica {
         elections.start();
         node.start(commitIndex);
         advance();
-        links.open();
+        links.open(); group.loop().afterEachTask(() -> ifLeading(Leadership::keepAlive));
         group.loop().schedule(group.beatNs(), this::beat);
     }
 
