@@ -94,17 +94,18 @@ class FailureDetectionTest {
     }
 
     @Test
-void aLeaderWithTenSecondsOfTasksAheadOfItsTimersKeepsTheLead() {
-Cluster cluster = Cluster.running(3).settled();
+    void aLeaderWithTenSecondsOfTasksAheadOfItsTimersKeepsTheLead() {
+        Cluster cluster = Cluster.running(3).settled();
 
-for (int task = 0; task < 1_000; task++) {
-cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMillis(10)));
-}
+        for (int task = 0; task < 1_000; task++) {
+            cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMillis(10)));
+        }
 
-assertThat(terms(cluster.settled().commit(5))).hasSize(1);
-}
+        assertThat(terms(cluster.settled().commit(5))).hasSize(1);
+    }
 
-@Test void aLeaderWhoseShardSpinsIsReplaced() {
+    @Test
+    void aLeaderWhoseShardSpinsIsReplaced() {
         Cluster cluster = Cluster.running(3).settled();
         cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMinutes(1)));
 

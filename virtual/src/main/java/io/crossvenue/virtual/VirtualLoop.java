@@ -28,7 +28,8 @@ final class VirtualLoop implements Loop {
     private final Map<VirtualLoop, long[]> lastHandoffsNs = new HashMap<>();
     private final TimeBudget budget = new TimeBudget(this);
     private Rest rest = Rest.NONE;
-    private Runnable afterEachTask = () -> {}; private boolean workLeft;
+    private Runnable afterEachTask = () -> {};
+    private boolean workLeft;
     private long tasksRun;
     private long computesUntilNs;
     private boolean wakeDue;
@@ -83,9 +84,13 @@ final class VirtualLoop implements Loop {
         rest = newRest;
     }
 
-    @Override public void afterEachTask(Runnable check) { afterEachTask = check; }
+    @Override
+    public void afterEachTask(Runnable check) {
+        afterEachTask = check;
+    }
 
-@Override public long workDone() {
+    @Override
+    public long workDone() {
         return tasksRun + Math.min(world.horizonNs(), computesUntilNs);
     }
 
@@ -138,7 +143,8 @@ final class VirtualLoop implements Loop {
                 }
                 process.step(Step.TASK, process.machine());
                 ready.remove().run();
-                afterEachTask.run(); tasksRun++;
+                afterEachTask.run();
+                tasksRun++;
                 if (ready.isEmpty()) {
                     endTurn();
                 }

@@ -25,7 +25,7 @@ final class NettyLoop implements Loop {
     private final TimeBudget budget = new TimeBudget(this);
     private Runnable afterEachTask = () -> {};
 
-/** 0 until the thread has started. */
+    /** 0 until the thread has started. */
     private volatile long threadId;
 
     NettyLoop(RealHost host, EventLoop eventLoop) {
@@ -82,9 +82,13 @@ final class NettyLoop implements Loop {
         rests.follow(rest);
     }
 
-    @Override public void afterEachTask(Runnable check) { afterEachTask = check; }
+    @Override
+    public void afterEachTask(Runnable check) {
+        afterEachTask = check;
+    }
 
-@Override public long workDone() {
+    @Override
+    public long workDone() {
         return threadId == 0 ? 0 : ManagementFactory.getThreadMXBean().getThreadCpuTime(threadId);
     }
 
@@ -101,7 +105,10 @@ final class NettyLoop implements Loop {
 
     /** A loop that is stopping runs nothing more, so its owner sees no cascade of closing connections. */
     private Runnable guarded(Runnable task) {
-        return () -> { run(task); run(afterEachTask); };
+        return () -> {
+            run(task);
+            run(afterEachTask);
+        };
     }
 
     void run(Runnable task) {

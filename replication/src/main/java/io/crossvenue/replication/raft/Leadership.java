@@ -44,7 +44,8 @@ final class Leadership {
 
     private long commitIndexAtBeat;
     private @Nullable FollowerReplicator successor;
-    private int handoverBeats; private long beatAtNs;
+    private int handoverBeats;
+    private long beatAtNs;
 
     Leadership(
             ReplicaGroup group,
@@ -68,7 +69,9 @@ final class Leadership {
             }
         });
         this.commitIndexAtBeat = node.last().index();
-        beatAtNs = group.loop().nowNs(); regroup(); }
+        beatAtNs = group.loop().nowNs();
+        regroup();
+    }
 
     /** Feeds the group's routers as they are now. */
     void regroup() {
@@ -164,15 +167,16 @@ final class Leadership {
     }
 
     /** The beat's timer waits behind the loop's other tasks. A leader that is working through those must not seem dead. */
-void keepAlive() {
-long nowNs = group.loop().nowNs();
-if (nowNs - beatAtNs >= 2 * group.beatNs()) {
-beatAtNs = nowNs;
-feeders.values().forEach(FollowerReplicator::heartbeat);
-}
-}
+    void keepAlive() {
+        long nowNs = group.loop().nowNs();
+        if (nowNs - beatAtNs >= 2 * group.beatNs()) {
+            beatAtNs = nowNs;
+            feeders.values().forEach(FollowerReplicator::heartbeat);
+        }
+    }
 
-void beat(int silentBeatsMax) { beatAtNs = group.loop().nowNs();
+    void beat(int silentBeatsMax) {
+        beatAtNs = group.loop().nowNs();
         feeders.values().forEach(FollowerReplicator::beat);
         tellSuccessors();
         if (!makesMajority(replicator ->

@@ -74,7 +74,8 @@ public final class RaftReplica {
         elections.start();
         node.start(commitIndex);
         advance();
-        links.open(); group.loop().afterEachTask(() -> ifLeading(Leadership::keepAlive));
+        links.open();
+        group.loop().afterEachTask(() -> ifLeading(Leadership::keepAlive));
         group.loop().schedule(group.beatNs(), this::beat);
     }
 

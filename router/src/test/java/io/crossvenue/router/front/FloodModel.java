@@ -40,7 +40,6 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     private static final int SHARED_CONNECTIONS_PER_FRONT = 768;
     private static final long COMMIT_NS = 100 * MILLIS;
     private static final int BATCHES_PER_LOST_VERDICT = 200;
-    
 
     private final FirstRefusals firstRefusals;
     private final Queue<Event> events =
@@ -74,12 +73,13 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
     record Costs(long attemptNs, long verdictNs, long orderNs, long leaderNs) {
         /** Fitted to the run on four cores in journal/dismissing-repeats.md. */
         static Costs onCores(int cores) {
-            return new Costs(130_000 / cores,  30_000 / cores, 1_200_000 / cores, 4_400_000 / cores);
+            return new Costs(130_000 / cores, 30_000 / cores, 1_200_000 / cores, 4_400_000 / cores);
         }
     }
 
     /** @param dropAfterNs how long an order that has never been sent may wait in its client */
-    FloodModel(Costs costs, long dropAfterNs, long dismissAfterMillis, boolean dismissesFirstAttempts) { firstRefusals = new FirstRefusals(dismissAfterMillis);
+    FloodModel(Costs costs, long dropAfterNs, long dismissAfterMillis, boolean dismissesFirstAttempts) {
+        firstRefusals = new FirstRefusals(dismissAfterMillis);
         this.costs = costs;
         this.dropAfterNs = dropAfterNs;
         this.dismissesFirstAttempts = dismissesFirstAttempts;
@@ -234,7 +234,7 @@ final class FloodModel implements Time, OrderQueue.Outcomes<FloodModel.Attempt> 
             OrderKey key = call.keys().get(place);
             long fingerprint = DismissedIds.fingerprint(key);
             boolean due = firstRefusals.note(fingerprint, nowNs) || dismissesFirstAttempts;
-            if (decides && due && !taken.contains(key) ) {
+            if (decides && due && !taken.contains(key)) {
                 places.add(place);
             }
         }

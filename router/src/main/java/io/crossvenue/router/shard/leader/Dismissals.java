@@ -1,7 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.CancelCommand;
@@ -14,6 +12,8 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Makes a flood's refusals final, once its clients keep repeating them. A client must repeat an order in doubt until it
@@ -46,58 +46,71 @@ public final class Dismissals {
         handlers.on(Call.TurnedAway.class, this::judge);
     }
 
-
     private void judge(Caller caller, Call.TurnedAway call) {
-long nowNs = term.nowNs();
-call.keys().forEach(key -> refusals.note(DismissedIds.fingerprint(key), nowNs));
-if (!call.waiting()) {
-caller.tell(verdict(caller, List.of()));
-return;
-}
-// Every key is looked up, since its order may leave memory during the read. The archive's filter spares most the disk.
-lookup.read(caller,
-orders -> call.keys().stream().filter(key -> orders.byKey(key) != null).collect(Collectors.toSet()),
-(archived, through) -> dismiss(caller, call.keys(), archived));
-}
+        long nowNs = term.nowNs();
+        call.keys().forEach(key -> refusals.note(DismissedIds.fingerprint(key), nowNs));
+        if (!call.waiting()) {
+            caller.tell(verdict(caller, List.of()));
+            return;
+        }
+        // Every key is looked up, since its order may leave memory during the read. The archive's filter spares most
+        // the disk.
+        lookup.read(
+                caller,
+                orders -> call.keys().stream()
+                        .filter(key -> orders.byKey(key) != null)
+                        .collect(Collectors.toSet()),
+                (archived, through) -> dismiss(caller, call.keys(), archived));
+    }
 
-/** @param archived those of the keys whose orders the archive has */
-private void dismiss(Caller caller, List<OrderKey> keys, Set<OrderKey> archived) {
-int room = room();
-List<Integer> places = new ArrayList<>();
-List<Long> added = new ArrayList<>();
-for (int place = 0; place < keys.size(); place++) {
-OrderKey key = keys.get(place);
-long fingerprint = DismissedIds.fingerprint(key);
-boolean known = dismissed().has(fingerprint);
-if ((known || added.size() < room) && !inMemory(key) && !archived.contains(key) && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
-places.add(place);
-if (!known) { added.add(fingerprint); }
-}
-}
-if (!added.isEmpty()) {
-host.count(RouterEvent.REPEATS_DISMISSED);
-term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
-}
-term.tellWhenCommitted(caller, verdict(caller, places));
-}
+    /** @param archived those of the keys whose orders the archive has */
+    private void dismiss(Caller caller, List<OrderKey> keys, Set<OrderKey> archived) {
+        int room = room();
+        List<Integer> places = new ArrayList<>();
+        List<Long> added = new ArrayList<>();
+        for (int place = 0; place < keys.size(); place++) {
+            OrderKey key = keys.get(place);
+            long fingerprint = DismissedIds.fingerprint(key);
+            boolean known = dismissed().has(fingerprint);
+            if ((known || added.size() < room)
+                    && !inMemory(key)
+                    && !archived.contains(key)
+                    && !caller.keyMayBeRevoked(key.trader(), committed.desk())) {
+                places.add(place);
+                if (!known) {
+                    added.add(fingerprint);
+                }
+            }
+        }
+        if (!added.isEmpty()) {
+            host.count(RouterEvent.REPEATS_DISMISSED);
+            term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
+        }
+        term.tellWhenCommitted(caller, verdict(caller, places));
+    }
 
-private Notice verdict(Caller caller, List<Integer> places) {
-return new Notice.Dismissed(caller.id(), places, room() > 0 && refusals.overdueAreCommon());
-}
+    private Notice verdict(Caller caller, List<Integer> places) {
+        return new Notice.Dismissed(caller.id(), places, room() > 0 && refusals.overdueAreCommon());
+    }
 
-private int room() { return knowsEveryOrder() ? dismissed().room() : 0; }
+    private int room() {
+        return knowsEveryOrder() ? dismissed().room() : 0;
+    }
 
-private DismissedIds dismissed() { return term.leader.ahead().cancels().dismissed(); }
+    private DismissedIds dismissed() {
+        return term.leader.ahead().cancels().dismissed();
+    }
 
-private boolean inMemory(OrderKey key) { return term.leader.ahead().orders().byKey(key) != null; }
+    private boolean inMemory(OrderKey key) {
+        return term.leader.ahead().orders().byKey(key) != null;
+    }
 
-/** After a loss of history, an id that is in neither the ledger nor the archive may still have made an order. */
+    /** After a loss of history, an id that is in neither the ledger nor the archive may still have made an order. */
     private boolean knowsEveryOrder() {
         History history = term.leader.ahead().history();
         return !history.restart().closed()
                 && !EntryDeadline.mayHaveLostSince(history, term.wallMicros() - retentionMicros);
     }
-
 
     /** At least as long as the repeat of an order that did enter is recognised. */
     private long keptUntilMicros() {
