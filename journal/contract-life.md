@@ -46,7 +46,7 @@ In that run, paging through all the contracts took 71 s, since each page sorts t
 Contracts are now in the order of their names, not of their listing.
 
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
-This was the core alone. The archive's holdings still stay on disk for good.
+This was the core alone.
 
 ## A name stands for one market
 

@@ -11,7 +11,9 @@ A position that read as flat was +4,943 on three venues and −4,943 on two.
 Only the second was built. A row is an array of bytes in its trader's sorted arrays, which are copied at their first change after a reader has seen them.
 Payouts are not stored in the rows, because a result can be corrected or withdrawn. They are applied at each read, and for good when the contract retires.
 
-The archive's net sizes are now read only once, to carry an upgraded desk's positions over. They are still written, and need not be.
+The archive's net sizes are now read only once, to carry an upgraded desk's positions over. At first they were still written, a row for every trader and contract that was never removed.
+An order now records that it entered after that (`Order.inPositions`), and adds no row. Telling each archive to stop counting would have needed no new bit, but replicas would have stopped at different orders, and a copy or a rewind between them would then be wrong.
+The campaign's clusters are all new, so only the archive's own tests and the folders of earlier releases still exercise those sums.
 
 ## What it costs
 

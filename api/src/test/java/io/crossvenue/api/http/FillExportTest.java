@@ -339,6 +339,7 @@ class FillExportTest {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                0);
+                0,
+                false);
     }
 }

@@ -146,7 +146,8 @@ final class ScriptedFront implements Front {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                0);
+                0,
+                false);
     }
 
     static CompletableFuture<Page> page(Long next, Order... orders) {

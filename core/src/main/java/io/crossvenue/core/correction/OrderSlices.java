@@ -81,6 +81,7 @@ public final class OrderSlices {
                 words,
                 order.trimmed(),
                 order.amendedAt(),
-                order.decidedAtMicros());
+                order.decidedAtMicros(),
+                order.inPositions());
     }
 }

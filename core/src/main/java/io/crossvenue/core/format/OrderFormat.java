@@ -27,6 +27,7 @@ public final class OrderFormat {
     private static final int ID_HASHES = 4;
     private static final int AMENDED_AT = 8;
     private static final int DECIDED_AT = 16;
+    private static final int IN_POSITIONS = 32;
 
     private OrderFormat() {}
 
@@ -69,7 +70,8 @@ public final class OrderFormat {
                         | (trimmed ? TRIMMED : 0)
                         | (order.trimmed().idHashes().isEmpty() ? 0 : ID_HASHES)
                         | (dated ? AMENDED_AT : 0)
-                        | (order.decidedAtMicros() == 0 ? 0 : DECIDED_AT));
+                        | (order.decidedAtMicros() == 0 ? 0 : DECIDED_AT)
+                        | (order.inPositions() ? IN_POSITIONS : 0));
         out.number(order.childrenMax());
         out.code(StoredCodes.STATUS.of(order.status()));
         out.list(order.fills(), (to, fill) -> ChildFormat.fill(to, fill, order));
@@ -113,7 +115,8 @@ public final class OrderFormat {
         Stop stop = StoredCodes.STOP.readOptional(in);
         int flags = in.code();
         ByteReader.require(
-                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT), "an order has an unknown flag");
+                flags <= (UNANSWERED | TRIMMED | ID_HASHES | AMENDED_AT | DECIDED_AT | IN_POSITIONS),
+                "an order has an unknown flag");
         return new Order(
                 id,
                 number,
@@ -143,7 +146,8 @@ public final class OrderFormat {
                 in.list(ChildFormat::word),
                 (flags & TRIMMED) == 0 ? Trimmed.NONE : trimmed(in, (flags & ID_HASHES) != 0),
                 (flags & AMENDED_AT) == 0 ? ChangeDate.NONE : RequestFormat.date(in),
-                (flags & DECIDED_AT) == 0 ? 0 : in.time(base));
+                (flags & DECIDED_AT) == 0 ? 0 : in.time(base),
+                (flags & IN_POSITIONS) != 0);
     }
 
     private static void trimmed(ByteWriter out, Trimmed trimmed) {

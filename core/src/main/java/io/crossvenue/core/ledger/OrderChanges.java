@@ -73,7 +73,8 @@ final class OrderChanges {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                submit.decidedAtMicros()));
+                submit.decidedAtMicros(),
+                ledger.positions().complete()));
         return true;
     }
 

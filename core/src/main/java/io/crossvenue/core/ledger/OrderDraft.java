@@ -101,7 +101,8 @@ final class OrderDraft extends TradeDraft {
                 words(),
                 trimmed,
                 amendedAt,
-                old.decidedAtMicros()));
+                old.decidedAtMicros(),
+                old.inPositions()));
     }
 
     private Status status(boolean settled, long free) {

@@ -2,7 +2,7 @@ package io.crossvenue.core.order;
 
 import io.crossvenue.core.Hundredths;
 
-/** A trader's net YES contracts in one contract, from finished orders up to and including a version. */
+/** A trader's net YES contracts in one contract, from finished orders up to and including a version. Only orders from before an upgrade to 0.5.0 count. */
 public record Holding(@Hundredths long netYes, long throughVersion) {
     public static final Holding NONE = new Holding(0, 0);
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hold why some of it is at no venue
  * @param amendedAt the date of its newest amendment
  * @param decidedAtMicros the earliest that its trader may have decided on it; 0 if that is not known
+ * @param inPositions it entered when its shard's positions were complete. The archive's holdings leave it out, since they are read only to complete the positions after an upgrade.
  */
 public record Order(
         String id,
@@ -52,7 +53,8 @@ public record Order(
         List<VenueWord> words,
         Trimmed trimmed,
         ChangeDate amendedAt,
-        long decidedAtMicros) {
+        long decidedAtMicros,
+        boolean inPositions) {
 
     /** An order may have this many fills, or half as many children, however short memory is. */
     public static final int FILLS_ASSURED = 10_000;
@@ -226,7 +228,8 @@ public record Order(
                 words,
                 rest,
                 amendedAt,
-                decidedAtMicros);
+                decidedAtMicros,
+                inPositions);
     }
 
     public OrderKey keyOf(Amendment amendment) {

@@ -31,7 +31,7 @@ public record PackedOrder(
                 order.version(),
                 order.supersedes(),
                 order.keys(),
-                order.netYesSince(order.supersedes()),
+                order.inPositions() ? 0 : order.netYesSince(order.supersedes()),
                 lastTradeMicros(order),
                 order.createdAtMicros(),
                 OrderTraits.of(order),

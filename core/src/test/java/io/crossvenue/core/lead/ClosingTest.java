@@ -17,6 +17,7 @@ import io.crossvenue.core.order.Intent;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.PackedOrder;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
@@ -226,6 +227,17 @@ class ClosingTest {
 
         assertThatThrownBy(() -> shard.buy(TimeInForce.GTC))
                 .hasMessageContaining("the desk's position in C could reach 210");
+    }
+
+    @Test
+    void aTradeThatPositionsCountAddsNoHoldingToTheArchive() {
+        shard.a.shows(true, 4_000, 500);
+        long order = shard.submit(sell(60, 3_000, TimeInForce.IOC, false));
+        shard.a.reports(ChildState.FILLED, 60, new Execution("e1", 4_000, 60_00, 0));
+
+        assertThat(shard.ledger.positions().of("T", "C").size()).isEqualTo(-60_00);
+        assertThat(new PackedOrder(shard.order(order), new byte[0]).netYesChange())
+                .isZero();
     }
 
     private void hold(String id, String venue, long contracts) {

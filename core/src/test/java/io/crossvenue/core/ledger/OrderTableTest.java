@@ -202,7 +202,8 @@ class OrderTableTest {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                0);
+                0,
+                false);
     }
 
     private void put(Order order) {

@@ -91,7 +91,8 @@ public final class Finished {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                0);
+                0,
+                false);
     }
 
     /** Lets the time pass, and returns how many orders are then removed. */
@@ -181,6 +182,7 @@ public final class Finished {
                 List.of(),
                 Trimmed.NONE,
                 ChangeDate.NONE,
-                0);
+                0,
+                false);
     }
 }

@@ -91,7 +91,8 @@ class BinaryFormatsTest {
             List.of(),
             Trimmed.NONE,
             ChangeDate.NONE,
-            0);
+            0,
+            false);
 
     @Test
     void anyOrderComesBackAsCborWouldBringIt() {
