@@ -15,7 +15,7 @@ The sources were a mirror of its documentation (`justrhoto/kalshi-docs`) and its
 | Fences | A group for each child, one for the session, or shared by a few | Takers share one for each exchange shard, and 20 resting children share one. A group for each child would triple the writes, and one for all would cancel the whole book for one lost child. |
 | A cancel with no reason | Take it for the desk's, take it for the venue's, or end the order | At first it only ended the order, which hid a pull. See [the second look](#a-second-look). |
 | The feed's heartbeat | Kalshi's ping, or a command | `list_subscriptions` every 200 ms. The ping comes after 10 s and has no time. |
-| Text cursors for corrections | | Not done. That cursor is stored in the log, Kalshi has no corrections, and a time fits in it. |
+| Text cursors for corrections | A second command beside the one with a number, or one type that reads both | One type. The cursor is in the log, so a stored number is read as its digits, and 0 as the start. Plain coercion to text was not enough, since "0" may be a real cursor. |
 
 ## What the simulator found
 

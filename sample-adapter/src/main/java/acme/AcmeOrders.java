@@ -49,7 +49,7 @@ final class AcmeOrders extends LineConnection implements OrderSession {
     }
 
     @Override
-    public void corrections(String requestId, long cursor) {
+    public void corrections(String requestId, String cursor) {
         throw new UnsupportedOperationException("the guarantees do not offer busts");
     }
 

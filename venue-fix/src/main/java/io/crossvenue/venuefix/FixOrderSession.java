@@ -85,8 +85,8 @@ final class FixOrderSession implements OrderSession, OrderClient.Listener {
     }
 
     @Override
-    public void corrections(String requestId, long cursor) {
-        client.send(new Request.Corrections(requestId, cursor));
+    public void corrections(String requestId, String cursor) {
+        client.send(new Request.Corrections(requestId, number(cursor)));
     }
 
     @Override

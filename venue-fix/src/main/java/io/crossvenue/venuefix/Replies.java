@@ -68,12 +68,7 @@ final class Replies {
                         order.filled(),
                         wholeSize(order)))
                 .toList();
-        return new StatusPage(
-                page.id(),
-                page.atMicros(),
-                page.asOfMicros(),
-                children,
-                page.nextCursor() == 0 ? "" : Long.toString(page.nextCursor()));
+        return new StatusPage(page.id(), page.atMicros(), page.asOfMicros(), children, text(page.nextCursor()));
     }
 
     static CorrectionPage page(Reply.Corrections page) {
@@ -90,7 +85,11 @@ final class Replies {
                         Trouble.NONE,
                         ""))
                 .toList();
-        return new CorrectionPage(page.id(), at, reports, page.nextCursor());
+        return new CorrectionPage(page.id(), at, reports, text(page.nextCursor()));
+    }
+
+    private static String text(long cursor) {
+        return cursor == 0 ? "" : Long.toString(cursor);
     }
 
     /** A child that the venue does not have has filled nothing. Any other size is impossible, and must not pass for proof. */

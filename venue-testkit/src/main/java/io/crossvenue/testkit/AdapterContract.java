@@ -333,13 +333,17 @@ public abstract class AdapterContract {
         Logon logon = logOn();
         assumeTrue(call(logon.session::guarantees).reportsBusts());
 
-        run(() -> logon.session.corrections("C1", 0));
+        run(() -> logon.session.corrections("C1", ""));
 
-        assertEquals(
-                List.of(),
-                logon.events
-                        .await(CorrectionPage.class, page -> page.requestId().equals("C1"))
-                        .reports());
+        CorrectionPage first = logon.events.await(
+                CorrectionPage.class, page -> page.requestId().equals("C1"));
+        assertEquals(List.of(), first.reports());
+
+        run(() -> logon.session.corrections("C2", first.cursor()));
+
+        CorrectionPage next = logon.events.await(
+                CorrectionPage.class, page -> page.requestId().equals("C2"));
+        assertEquals(List.of(), next.reports());
     }
 
     @Test

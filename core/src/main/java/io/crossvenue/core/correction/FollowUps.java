@@ -12,11 +12,12 @@ import java.util.function.Consumer;
  * @param correctionCursors by venue: the ledger has every correction that the venue lists up to here
  * @param staged by id: archived orders that are coming back in slices, with the rows that have come so far
  */
-public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionCursors, Map<String, Order> staged) {
+public record FollowUps(
+        Map<String, Stray> strays, Map<String, CorrectionCursor> correctionCursors, Map<String, Order> staged) {
     public static final FollowUps NONE = new FollowUps(Map.of(), Map.of(), Map.of());
 
-    public long correctionCursor(String venue) {
-        return correctionCursors.getOrDefault(venue, 0L);
+    public CorrectionCursor correctionCursor(String venue) {
+        return correctionCursors.getOrDefault(venue, CorrectionCursor.START);
     }
 
     public FollowUps with(Stray stray) {
@@ -27,7 +28,7 @@ public record FollowUps(Map<String, Stray> strays, Map<String, Long> correctionC
         return new FollowUps(changed(strays, map -> map.remove(childId)), correctionCursors, staged);
     }
 
-    public FollowUps withCursor(String venue, long cursor) {
+    public FollowUps withCursor(String venue, CorrectionCursor cursor) {
         return new FollowUps(strays, changed(correctionCursors, map -> map.put(venue, cursor)), staged);
     }
 

@@ -22,14 +22,14 @@ public final class CorrectionPoller {
     private @Nullable Reader reader;
     private Time.Alarm alarm = Time.Alarm.NONE;
     private String requestId = "";
-    private long askedAfter;
+    private String askedAfter = "";
 
     /** The latest question whose answer had an impossible entry. */
     private String spoiledId = "";
 
     /** Takes the pages, and remembers where it is. */
     public interface Reader {
-        long cursor();
+        String cursor();
 
         boolean quarantined();
 
@@ -68,7 +68,9 @@ public final class CorrectionPoller {
     }
 
     private void read(CorrectionPage page, long nextAfterNs) {
-        if (reader != null && page.requestId().equals(requestId) && reader.cursor() == askedAfter) {
+        if (reader != null
+                && page.requestId().equals(requestId)
+                && reader.cursor().equals(askedAfter)) {
             reader.read(page, () -> pollAfter(nextAfterNs));
         }
     }
@@ -84,9 +86,9 @@ public final class CorrectionPoller {
     }
 
     private void send(VenueConnection session) {
-        long cursor = Objects.requireNonNull(reader).cursor();
+        String cursor = Objects.requireNonNull(reader).cursor();
         // The same question keeps its id, so that an answer which comes late is still of use.
-        if (requestId.isEmpty() || askedAfter != cursor) {
+        if (requestId.isEmpty() || !askedAfter.equals(cursor)) {
             requestId = "C" + poller.newQueryId();
             askedAfter = cursor;
         }

@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.correction.OrderSlices;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.gateway.CorrectionPoller;
@@ -174,8 +175,8 @@ final class CorrectionHandler {
     CorrectionPoller.Reader readerFor(String venue) {
         return new CorrectionPoller.Reader() {
             @Override
-            public long cursor() {
-                return ledger().followUps().correctionCursor(venue);
+            public String cursor() {
+                return ledger().followUps().correctionCursor(venue).text();
             }
 
             @Override
@@ -185,10 +186,11 @@ final class CorrectionHandler {
 
             @Override
             public void read(CorrectionPage page, Runnable done) {
-                long from = cursor();
+                String from = cursor();
                 bookAll(venue, oneForEachChild(page.reports()), () -> {
-                    if (from == cursor()) { // Otherwise the list is being read again from its start.
-                        proposals.propose(new CorrectionCommand.CorrectionsRead(venue, page.cursor()));
+                    if (from.equals(cursor())) { // Otherwise the list is being read again from its start.
+                        proposals.propose(
+                                new CorrectionCommand.CorrectionsRead(venue, new CorrectionCursor(page.cursor())));
                         done.run();
                     }
                 });

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.correction.Stray;
 import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;
@@ -67,7 +68,7 @@ public sealed interface CorrectionCommand extends Command {
     }
 
     /** The ledger has every correction that the venue lists up to this cursor. */
-    record CorrectionsRead(String venue, long cursor) implements CorrectionCommand {
+    record CorrectionsRead(String venue, CorrectionCursor cursor) implements CorrectionCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             return ledger.lateNews().read(venue, cursor);

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.LateReport;
 import io.crossvenue.core.correction.Stray;
@@ -93,8 +94,8 @@ public final class LateNews {
         return stray != null && follow(childId, stray.resting(false));
     }
 
-    boolean read(String venue, long cursor) {
-        boolean moves = cursor != followUps.correctionCursor(venue);
+    boolean read(String venue, CorrectionCursor cursor) {
+        boolean moves = !cursor.equals(followUps.correctionCursor(venue));
         followUps = moves ? followUps.withCursor(venue, cursor) : followUps;
         return moves;
     }

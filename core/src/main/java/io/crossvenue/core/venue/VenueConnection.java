@@ -61,6 +61,10 @@ public interface VenueConnection {
         throw new UnsupportedOperationException("an adapter that guarantees lists of fills must ask for them");
     }
 
-    /** Asks for the busts and price corrections of the session's fills, from a cursor that an earlier page gave, or 0. */
-    void corrections(String requestId, long cursor);
+    /**
+     * Asks for a page of the busts and price corrections of the session's fills.
+     *
+     * @param cursor empty for the start of the list, or what an earlier page gave, perhaps to another router
+     */
+    void corrections(String requestId, String cursor);
 }

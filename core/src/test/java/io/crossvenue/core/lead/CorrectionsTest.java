@@ -120,19 +120,19 @@ class CorrectionsTest {
         long order = filledForty();
         shard.archive();
         shard.waitMillis(2_100);
-        Map.Entry<String, Long> poll = shard.a.polls.get(0);
+        Map.Entry<String, String> poll = shard.a.polls.get(0);
         long now = shard.a.now();
         VenueReport.Found listed = new VenueReport.Found(
                 shard.a.child().childId(), now, 0, now, PENDING, 40_00, List.of(BUST), VenueReport.Trouble.NONE, "");
 
-        shard.leader.gateway("A").received(new CorrectionPage(poll.getKey(), now, List.of(listed), 1));
+        shard.leader.gateway("A").received(new CorrectionPage(poll.getKey(), now, List.of(listed), "eyJwIjoxfQ=="));
         shard.commit();
         shard.newLeader();
         shard.a.polls.clear();
         shard.waitMillis(2_100);
 
         assertThat(shard.order(order).netFilled()).isZero();
-        assertThat(shard.a.polls).extracting(Map.Entry::getValue).containsExactly(1L);
+        assertThat(shard.a.polls).extracting(Map.Entry::getValue).containsExactly("eyJwIjoxfQ==");
     }
 
     @Test
@@ -282,7 +282,7 @@ class CorrectionsTest {
         shard.waitMillis(2_000);
         shard.leader
                 .gateway("A")
-                .received(new CorrectionPage(shard.a.polls.get(0).getKey(), shard.a.now(), busts, 32));
+                .received(new CorrectionPage(shard.a.polls.get(0).getKey(), shard.a.now(), busts, "after/32"));
         shard.commit();
 
         assertThat(shard.order(order))

@@ -100,7 +100,7 @@ class ReportOrderTest {
         long number = shard.restOnA();
         shard.waitMillis(2_500);
         list(CHEAPER);
-        assertThat(shard.ledger.followUps().correctionCursor("A")).isEqualTo(1);
+        assertThat(shard.ledger.followUps().correctionCursor("A").text()).isEqualTo("after/1");
 
         shard.waitMillis(120_000);
         shard.a.reports(ChildState.PENDING, 100, CHEAPER);

@@ -39,7 +39,7 @@ final class ScriptedVenue {
     final List<String> listedCancels = new ArrayList<>();
     final List<String> pageRequests = new ArrayList<>();
     final List<Long> listedSince = new ArrayList<>();
-    final List<Map.Entry<String, Long>> polls = new ArrayList<>();
+    final List<Map.Entry<String, String>> polls = new ArrayList<>();
     private final TestShard shard;
     private int answered;
 
@@ -103,7 +103,7 @@ final class ScriptedVenue {
                             }
 
                             @Override
-                            public void corrections(String requestId, long cursor) {
+                            public void corrections(String requestId, String cursor) {
                                 polls.add(Map.entry(requestId, cursor));
                             }
 
@@ -199,9 +199,12 @@ final class ScriptedVenue {
 
     /** Answers the last request as a venue whose only corrections are these, of its newest child, which has filled. */
     void listsCorrections(List<Execution> corrections) {
-        Map.Entry<String, Long> poll = polls.get(polls.size() - 1);
+        Map.Entry<String, String> poll = polls.get(polls.size() - 1);
         List<VenueReport.Found> reports = corrections.stream()
-                .skip(poll.getValue())
+                .skip(
+                        poll.getValue().isEmpty()
+                                ? 0
+                                : Long.parseLong(poll.getValue().replace("after/", "")))
                 .map(each -> new VenueReport.Found(
                         child().childId(),
                         now(),
@@ -213,7 +216,9 @@ final class ScriptedVenue {
                         Trouble.NONE,
                         ""))
                 .toList();
-        shard.leader.gateway(name).received(new CorrectionPage(poll.getKey(), now(), reports, corrections.size()));
+        shard.leader
+                .gateway(name)
+                .received(new CorrectionPage(poll.getKey(), now(), reports, "after/" + corrections.size()));
         shard.commit();
     }
 

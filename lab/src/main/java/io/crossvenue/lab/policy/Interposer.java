@@ -78,7 +78,7 @@ class Interposer implements OrderSession, OrderSession.Listener {
     }
 
     @Override
-    public void corrections(String requestId, long cursor) {
+    public void corrections(String requestId, String cursor) {
         venue().corrections(requestId, cursor);
     }
 

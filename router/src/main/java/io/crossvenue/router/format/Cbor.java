@@ -21,6 +21,7 @@ import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.StoredAs;
+import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.desk.Role;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -42,7 +43,9 @@ public final class Cbor {
             .annotationIntrospector(new RecordsAsArrays())
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .addModule(new SimpleModule().addDeserializer(Role.class, new RoleOrFlag()))
+            .addModule(new SimpleModule()
+                    .addDeserializer(Role.class, new RoleOrFlag())
+                    .addDeserializer(CorrectionCursor.class, new CursorOrNumber()))
             .build();
 
     private Cbor() {}
@@ -86,6 +89,22 @@ public final class Cbor {
                     .filter(role -> role.name().equals(name))
                     .findAny()
                     .orElseThrow(() -> new IOException("a role is unknown"));
+        }
+    }
+
+    /** Releases up to 0.4.0 stored a cursor of corrections as a number, with 0 for the start. */
+    private static final class CursorOrNumber extends JsonDeserializer<CorrectionCursor> {
+        @Override
+        public CorrectionCursor deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (in.currentToken().isNumeric()) {
+                long number = in.getLongValue();
+                return number == 0 ? CorrectionCursor.START : new CorrectionCursor(Long.toString(number));
+            }
+            String[] components = context.readValue(in, String[].class);
+            if (components.length != 1) {
+                throw new IOException("a cursor is malformed");
+            }
+            return new CorrectionCursor(components[0]);
         }
     }
 

@@ -82,7 +82,7 @@ public final class GuardedOrders implements OrderSession {
     }
 
     @Override
-    public void corrections(String requestId, long cursor) {
+    public void corrections(String requestId, String cursor) {
         guard.call(() -> session().corrections(requestId, cursor));
     }
 

@@ -168,7 +168,7 @@ public final class KalshiOrderSession implements OrderSession {
     }
 
     @Override
-    public void corrections(String requestId, long cursor) {
+    public void corrections(String requestId, String cursor) {
         throw new UnsupportedOperationException("Kalshi publishes no corrections");
     }
 

@@ -1,6 +1,7 @@
 package io.crossvenue.router.shard.history;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
@@ -64,7 +65,8 @@ public final class HistoryCheck {
                     .ahead()
                     .desk()
                     .venues()
-                    .forEach(venue -> term.leader.propose(new CorrectionCommand.CorrectionsRead(venue.name(), 0)));
+                    .forEach(venue -> term.leader.propose(
+                            new CorrectionCommand.CorrectionsRead(venue.name(), CorrectionCursor.START)));
             awaitLists();
         }
     }
