@@ -68,10 +68,10 @@ The reviewer then spoiled the router in five ways, and gave the same records to 
 | `SharedLevelTest`, the set-up of several cases | The level now shrinks first. | As strict. Only a level that has shrunk is in doubt, and the assertions are the same. |
 | `SharedLevelTest`, a move's claim and an earlier order's second try | The later order no longer waits if it has dearer size to take. | Different by design, and as exact. An expected failure now passes. |
 | `doubtsOverLaterChildrenDoNotKeepAnOrderWaiting` | It expected 0.51, and now 0.50. | Right. Its first form required the wrong answer of seed 44160060. |
-| `RoutingTest` | It waits 5 ms before the refill. | Its assertions are the same, but it no longer covers a refill that shows at once, while the earlier order is still waiting. |
+| `RoutingTest` | It waits 5 ms before the refill. | Its assertions are the same, but it no longer covers a refill that shows at once, while the earlier order is still waiting. The 5 ms have since been removed, and a new case covers that order. |
 | `TradersChoiceTest`, `PriceFirstTest` | The first gives each refill a new price. The second's wait for refills moved to `RefillsTest`. | Different by design. |
 | `ClaimsTest` | Its model lost the turns of claims. | Different by design, and as exact. A new case covers holds. |
-| `BestSplitTest`, `BaselineTest` | The first gained a seed, and the second did not change. | As strict. Of the first's seeds 0 to 4,999, these still fail: 1546, 2800, 3101 and 4169. |
+| `BestSplitTest`, `BaselineTest` | The first gained a seed, and the second did not change. | As strict. Of the first's seeds 0 to 4,999, 1546, 2800, 3101 and 4169 failed, and [have since been fixed](firm-claims.md#a-child-that-reaches-past-a-doubt). |
 
 A seed takes another course whenever plans change, so a later pass proves little. These findings were each traced.
 

@@ -45,9 +45,21 @@ The p99.9 of `desk-peak` rose from 307 to 379 ms. The last two rows owe most of 
 - **Ending doubts at the usual time of arrival.** A child can take longer, and three of 2,500 seeds paid more. They now end when those children's claims do.
 - **Assuming the worst once doubts have ended.** Orders then paid more, or ended short, while the size was there. Campaign seed 44160060 showed the last such case, beside a colleague's child that was rejected and sent again.
 
-## What it costs
+## A child that reaches past a doubt
 In 5,000 seeds of `BestSplitTest`, 0.4.0 missed the best split twice. Seeds 1546, 2800, 3101, 4169 and 4517 missed it at `5d74dd37`, by 5 cents to $1.50 on $560 or more.
-In each, several takers share a doubt while a colleague steps aside, and one goes past size that another has claimed or held and then does not take.
+We first blamed the colleagues who step aside in each, but they only start the doubt. The printed plans of the four that still failed showed one cause.
 
+A child takes the best size first. If its price reaches past size that is in doubt or held, it may take that, and leave as much of the dearest size that it claimed.
+The cap on doubts then said that this level could have nothing left. That part of a claim is now *spare*: once the feed may show the child, it raises the cap.
+Doubting it from the start would count one doubt at two prices, for every order of a crowd.
+
+Seeds 0 to 9,999 then passed, and three of the next 10,000 did not.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 11289, 14390 | The order's own child left its spare size, which the order mistook for a refill that came too late. | A level with spare size does not count as emptied. |
+| 12477 | Colleagues had to step aside on either venue. That was free on the first one tried, and cost 2 cents a child on the cheaper one. | It is also free where it spares another venue's colleagues. |
+
+## What it costs
 **A standing book may have lost price.** In a small copy of `standing-book` with a jump on every contract, three paired seeds took the p99 from 1,519 to 150 ms and gained 2.8 points of `orderFillShare`.
 But they lost 7.6% of surplus, with a standard error of 5.8, and 1.4 points of `fillShare`. The cause was not traced, and `standing-book` itself was not compared.

@@ -39,6 +39,8 @@ final class Claims {
     enum Kind {
         /** It hides its size, which a child is aimed at. */
         AIMED,
+        /** The same, but the child's price also reaches better size that may be there, which it would take instead. */
+        SPARE,
         /** It hides its size, which a child has taken. */
         TAKEN,
         /** It hides its size, for an order that cannot send its child yet and may never. */
@@ -97,6 +99,8 @@ final class Claims {
         final PriceTotals left = new PriceTotals();
 
         final PriceTotals doubtedSizes = new PriceTotals();
+        final PriceTotals spares = new PriceTotals();
+        final PriceTotals doubtedSpares = new PriceTotals();
         final PriceTotals overtaking = new PriceTotals();
         final PriceTotals overtakingAndDoubted = new PriceTotals();
 
@@ -137,7 +141,7 @@ final class Claims {
 
     /**
      * The most that other firms can have at a price. Size beyond what they were last seen to have would be new, and no
-     * order waits for that.
+     * order waits for that. A child that may have traded may also have left its {@link Kind#SPARE spare} size.
      *
      * @param others the displayed size less the desk's own, which is negative if the feed does not show all of that
      */
@@ -147,7 +151,9 @@ final class Claims {
         long surely = others - totals.left.at(cost);
         long doubted = totals.doubtedSizes.at(cost);
         Long before = doubted == 0 || surely < 0 ? null : totals.othersBefore.get(cost);
-        return before == null ? surely + doubted : Math.max(surely, Math.min(surely + doubted, before));
+        return before == null
+                ? surely + doubted
+                : Math.max(surely, Math.min(surely + doubted, before + totals.doubtedSpares.at(cost)));
     }
 
     /** A claim for something that has happened, which lasts until the feed shows it. */
@@ -198,7 +204,9 @@ final class Claims {
     /** Puts in doubt the claims beyond this price of the children that could have arrived by then. */
     void doubtOvertakers(Side taker, int price, long venueMicros) {
         List<Claim> beyond = timed.stream()
-                .filter(claim -> claim.kind == Kind.AIMED && claim.totals.equals(totals(taker)) && !claim.overtaking)
+                .filter(claim -> (claim.kind == Kind.AIMED || claim.kind == Kind.SPARE)
+                        && claim.totals.equals(totals(taker))
+                        && !claim.overtaking)
                 .filter(claim -> claim.cost > taker.cost(price) && claim.doubtedFromMicros <= venueMicros)
                 .toList();
         for (Claim claim : beyond) {
@@ -289,6 +297,10 @@ final class Claims {
         return totals.othersBefore.getOrDefault(cost, 0L) - totals.sizes.at(cost) + totals.left.at(cost);
     }
 
+    long spare(Side taker, int price) {
+        return totals(taker).spares.at(taker.cost(price));
+    }
+
     long held(Side taker, int price) {
         return totals(taker).held.at(taker.cost(price));
     }
@@ -327,6 +339,11 @@ final class Claims {
             case UNSHOWN -> totals.unshown.add(claim.cost, sign);
             case ALL -> totals.gone.add(claim.cost, sign);
             case AIMED, TAKEN -> totals.sizes.add(claim.cost, size);
+            case SPARE -> {
+                totals.sizes.add(claim.cost, size);
+                totals.spares.add(claim.cost, size);
+                totals.doubtedSpares.add(claim.cost, claim.doubted ? size : 0);
+            }
             case HELD, LEFT -> {
                 totals.sizes.add(claim.cost, size);
                 (claim.kind == Kind.HELD ? totals.held : totals.left).add(claim.cost, size);

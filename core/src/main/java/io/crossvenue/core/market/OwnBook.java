@@ -196,6 +196,11 @@ public final class OwnBook {
         claims().claim(childId, Claims.Kind.AIMED, taker, price, size);
     }
 
+    /** The same for size that the child leaves if it finds better size on its way. */
+    public void claimSpare(String childId, Side taker, int price, long size) {
+        claims().claim(childId, Claims.Kind.SPARE, taker, price, size);
+    }
+
     /** The same for an order that cannot send its child yet, and may give the size up. */
     public void hold(String owner, Side taker, int price, long size) {
         claims().claim(owner, Claims.Kind.HELD, taker, price, size);
@@ -242,8 +247,14 @@ public final class OwnBook {
     /** Whether children have claimed all of a level that a taker could ever get. */
     public boolean allClaimed(Side taker, int price, long displayed) {
         return !meets(taker, price)
+                && (claims == null || claims.spare(taker, price) == 0)
                 && freeSizeAtMost(taker, price, displayed) == 0
                 && freeSizeOnceReleased(taker, price, displayed) == 0;
+    }
+
+    /** The most that a level can have which no child is aimed at. It includes what is in doubt, and what orders hold. */
+    public long unaimedAtMost(Side taker, int price, long displayed) {
+        return freeSizeAtMost(taker, price, displayed) + (claims == null ? 0 : claims.held(taker, price));
     }
 
     private long lessOwn(Side taker, int price, long displayed) {

@@ -23,7 +23,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Several takers at once against the best split that trying every one finds. The market is still, so they must get
@@ -44,11 +43,9 @@ class BestSplitTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A taker goes past size that another has claimed or held, and then does not take",
-            withExceptions = AssertionError.class)
-    void soDoTakersThatShareADoubtWhileAColleagueStepsAside() {
-        assertThat(IntStream.of(1546, 2800, 3101, 4169, 4517).mapToObj(seed -> new Trial(seed).shortfall()))
+    void soDoTakersWhoseChildrenReachPastSizeInDoubt() {
+        assertThat(IntStream.of(1546, 2800, 3101, 4169, 4517, 11289, 12477, 14390)
+                        .mapToObj(seed -> new Trial(seed).shortfall()))
                 .filteredOn(shortfall -> !shortfall.isEmpty())
                 .isEmpty();
     }

@@ -54,12 +54,27 @@ class RoutingTest {
 
         shard.a.reports(FILLED, 100, fill("x", 100));
         long tooEarly = shard.buy(IOC);
-        shard.waitMillis(5);
         shard.a.feedCatchesUp();
         long afterRefill = shard.buy(IOC);
 
         assertThat(shard.order(tooEarly).children()).isEmpty();
         assertThat(shard.order(afterRefill).children()).hasSize(1);
+    }
+
+    @Test
+    void aRefillThatShowsAtOnceGoesToTheOrderThatIsStillWaiting() {
+        shard.a.asks(5_000, 100);
+        shard.buy(IOC);
+        shard.waitMillis(1);
+
+        long waiting = shard.buy(IOC);
+        shard.a.reports(FILLED, 100, fill("x", 100));
+        assertThat(shard.order(waiting).children()).isEmpty();
+        shard.a.feedCatchesUp();
+        long afterRefill = shard.buy(IOC);
+
+        assertThat(shard.order(waiting).children()).hasSize(1);
+        assertThat(shard.order(afterRefill).children()).isEmpty();
     }
 
     @Test

@@ -142,12 +142,16 @@ final class ScriptedVenue {
     }
 
     void reports(ChildState state, long filled, Execution... fills) {
-        says(new VenueReport.Found(
-                child().childId(), now(), 0, now(), state, Sizes.of(filled), List.of(fills), Trouble.NONE, ""));
+        tells(child().childId(), state, filled, fills);
     }
 
     void tells(String childId, ChildState state) {
-        says(new VenueReport.Found(childId, now(), 0, now(), state, 0, List.of(), Trouble.NONE, ""));
+        tells(childId, state, 0);
+    }
+
+    void tells(String childId, ChildState state, long filled, Execution... fills) {
+        says(new VenueReport.Found(
+                childId, now(), 0, now(), state, Sizes.of(filled), List.of(fills), Trouble.NONE, ""));
     }
 
     void answers(ChildState state, long filled, Execution... fills) {

@@ -187,6 +187,28 @@ class SharedLevelTest {
     }
 
     @Test
+    void sizeThatAChildLeftBecauseItFoundBetterIsNotPassedOver() {
+        shard.a.asks(5_100, 200);
+        shard.b.asks(5_200, 1_000);
+        buyInDoubt();
+        String first = shard.a.child().childId();
+        long reaching = shard.submit(terms(Side.BUY, 200, 5_200, TimeInForce.IOC));
+        long later = shard.buy(TimeInForce.IOC);
+        assertThat(pricesOf(reaching)).containsExactly(5_100);
+        String second = shard.a.child().childId();
+
+        // The second child takes the 100 that were in doubt, and leaves all 200 at its own price.
+        shard.a.asks(5_000, 0);
+        shard.a.tells(first, ChildState.FILLED, 100, ScriptedVenue.fill("x", 100));
+        shard.a.feedCatchesUp();
+        shard.waitMillis(5);
+        shard.a.tells(second, ChildState.FILLED, 100, ScriptedVenue.fill("y", 100));
+        shard.waitMillis(5);
+
+        assertThat(pricesOf(later)).containsExactly(5_100);
+    }
+
+    @Test
     void aCrowdGoesDownTheBookAtOnce() {
         for (int price = 5_000; price <= 5_200; price += 100) {
             (price == 5_100 ? shard.b : shard.a).asks(price, 100);

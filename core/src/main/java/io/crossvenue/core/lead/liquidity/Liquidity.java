@@ -297,14 +297,32 @@ public final class Liquidity {
                 .boldestPrice(Outcome.YES.price(from, terms.outcome()), resting, size);
     }
 
-    /** Claims the size that a child is aimed at. Later orders go on to the next best, and do not wait for its outcome. */
+    /**
+     * Claims the size that a child is aimed at. Later orders go on to the next best, and do not wait for its outcome. A
+     * child takes the best size first, so it may leave as much of its dearest size as it finds unclaimed on its way there.
+     */
     public void reserveForChild(String childId, Order order, Offer leg) {
-        eachLevel(order, leg, (price, size) -> {
-            Side side = order.terms().yesSide();
-            own(leg.book())
-                    .willChange(side, price, leg.book().side(side.opposite()).sizeAt(price));
-            own(leg.book()).claim(childId, side, price, size);
-        });
+        Side side = order.terms().yesSide();
+        OwnBook ours = own(leg.book());
+        Ladder ladder = leg.book().side(side.opposite());
+        long beyond = tactics.respectsClaims() ? leg.size() : 0;
+        long passed = 0;
+        for (int rank = 0; rank < ladder.depth() && beyond > 0; rank++) {
+            int price = ladder.price(rank);
+            long size = leg.sizeAt(Outcome.YES.price(price, order.terms().outcome()));
+            beyond -= size;
+            if (size > 0) {
+                long spare = Math.max(0, Math.min(size, passed - beyond));
+                ours.willChange(side, price, ladder.size(rank));
+                if (size > spare) {
+                    ours.claim(childId, side, price, size - spare);
+                }
+                if (spare > 0) {
+                    ours.claimSpare(childId, side, price, spare);
+                }
+            }
+            passed += beyond > 0 ? ours.unaimedAtMost(side, price, ladder.size(rank)) : 0;
+        }
     }
 
     /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */

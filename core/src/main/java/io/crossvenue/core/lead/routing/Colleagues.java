@@ -155,9 +155,12 @@ public final class Colleagues {
             Offer part = new Offer(all.book(), all.rules(), all.levels().subList(0, depth));
             List<Offer> with = with(chosen, part);
             List<Offer> legs = split(with, taker);
-            // An order does not go unfilled only to save two messages.
-            boolean fillsMore = Offer.size(legs) > Offer.size(plain);
-            long costMicros = costMicros(taker, part, fillsMore, gainMicros);
+            // An order does not go unfilled only to save two messages, nor spend them on a dearer venue instead.
+            boolean needed = Offer.size(legs) > Offer.size(plain)
+                    || plain.stream()
+                            .anyMatch(leg -> Offer.on(leg.book(), legs) == null
+                                    && !offers.inTheWay(taker, leg).isEmpty());
+            long costMicros = costMicros(taker, part, needed, gainMicros);
             if (costMicros < 0) {
                 break;
             }
@@ -196,14 +199,14 @@ public final class Colleagues {
     }
 
     /** What stepping aside for this offer costs the desk's resting orders, or -1 if they cannot or it is over the most. */
-    private long costMicros(Taker taker, Offer offer, boolean fillsMore, long mostMicros) {
+    private long costMicros(Taker taker, Offer offer, boolean needed, long mostMicros) {
         Book book = offer.book();
         List<OwnLevel> levels = offers.inTheWay(taker, offer);
         int count = count(levels);
         long waitNs =
                 taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
         boolean tooSlow = !passesOwn(book, count) && cancelsNs(book, count) >= waitNs;
-        long eachMicros = fillsMore && count <= FEW_CHILDREN ? 0 : CHILD_MICROS;
+        long eachMicros = needed && count <= FEW_CHILDREN ? 0 : CHILD_MICROS;
         long micros = 0;
         for (OwnLevel level : levels) {
             LevelLoss loss = losses.of(taker, book, level);
