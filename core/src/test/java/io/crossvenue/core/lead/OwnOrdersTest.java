@@ -243,18 +243,14 @@ class OwnOrdersTest {
     }
 
     @Test
-    void onlyTheFrontOfACrowdReturnsAtOnceAfterASecondTaker() {
+    void aWholeCrowdReturnsAtOnceAfterEachTaker() {
         shard.a.asks(5_500, 10_000);
         for (int i = 0; i < 10; i++) {
             shard.submit(on("A", terms(SELL, 1, 5_400, GTC)));
         }
 
         assertThat(returnedAfterATaker()).isEqualTo(10);
-        assertThat(returnedAfterATaker()).isEqualTo(4);
-        int sent = shard.a.orders.size();
-        List.copyOf(shard.a.orders.subList(sent - 4, sent)).forEach(child -> tell(shard.a, child, WORKING, ""));
-        shard.waitMillis(750);
-        assertThat(shard.a.orders).hasSize(sent + 6);
+        assertThat(returnedAfterATaker()).isEqualTo(10);
     }
 
     private int returnedAfterATaker() {

@@ -82,7 +82,7 @@ public final class ReservedPrices {
 
     /** The order has a new resting child. It is back unless a taker has kept that child short of the price. */
     public void rested(Order order, OrderWork work, Child child) {
-        work.awayNs = 0;
+
         Own reserved = work.reserved;
         if (reserved != null && shortOfReserved(order, work, child) && takerInTheWay(order, child.venue(), reserved)) {
             work.reservedVenue = child.venue();
@@ -121,21 +121,14 @@ public final class ReservedPrices {
     /** If the order has just left a place that one of the desk's takers has yet to pass, how long it waits for that; else 0. */
     public long standsAsideNs(Order order, OrderWork work) {
         Own reserved = work.reserved;
-        if (reserved == null) {
-            return 0;
-        }
-        long awayNs = work.leftNs + work.awayNs - time.nowNs();
-        if (awayNs > 0) {
-            return awayNs;
-        }
-        return takerInTheWay(order, work.reservedVenue, reserved) ? Math.max(0, awayNs + ASIDE_NS + 1) : 0;
+        return reserved != null && takerInTheWay(order, work.reservedVenue, reserved)
+                ? Math.max(0, work.leftNs + ASIDE_NS + 1 - time.nowNs())
+                : 0;
     }
 
     /** Has an order that stands aside looked at again when a taker has passed. */
     public void awaitTakers(Order order, OrderWork work) {
-        if (time.nowNs() - work.leftNs < work.awayNs) {
-            return;
-        }
+
         Own reserved = Objects.requireNonNull(work.reserved);
         Takers takers = new Takers(
                 order.key().contract(), work.reservedVenue, reserved.side().opposite());

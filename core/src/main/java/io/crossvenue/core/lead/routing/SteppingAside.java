@@ -1,7 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.RoutingEvent;
-import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
@@ -25,10 +24,6 @@ import org.jspecify.annotations.Nullable;
  * confirmed, and their orders rest again.
  */
 final class SteppingAside {
-    /** Another firm's order seldom reaches further into the desk's queue than this many children. They always return at once. */
-    private static final int FRONT = 4;
-    /** One behind them that is asked again within this time of its return stays away for as long, to save its messages. */
-    private static final long AWAY_NS = 750 * Time.MILLIS;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
@@ -48,15 +43,12 @@ final class SteppingAside {
 
     /** @param way that of the leg that waits for the children. Without one, their venue cancels them. */
     void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
-        int place = 0;
+
         for (Own child : recall.children()) {
-            place++;
 
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
-                if (place > FRONT) {
-                    keepAwayIfJustBack(child);
-                }
+
                 OwnLevel level = liquidity.own(recall.book()).restingAt(child.side(), child.price());
                 Objects.requireNonNull(level).keep(null);
                 proposals.propose(new OrderEdit.RaiseChildCap(
@@ -73,14 +65,6 @@ final class SteppingAside {
                 "asked " + recall.children().size() + " of the desk's resting orders on "
                         + recall.book().venue() + " to step aside, to save "
                         + Dollars.moneyText(recall.savingMicros())));
-    }
-
-    private void keepAwayIfJustBack(Own child) {
-        Order order = proposals.order(child.order());
-        long restedMicros = proposals.atMicros()
-                - Objects.requireNonNull(order.child(child.id())).createdAtMicros();
-        OrderWork work = scheduler.workOf(order);
-        work.awayNs = work.leftNs != OrderWork.NEVER && restedMicros < AWAY_NS / 1_000 ? AWAY_NS : 0;
     }
 
     boolean asked(String childId) {
