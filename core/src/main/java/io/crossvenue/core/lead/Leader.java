@@ -127,7 +127,7 @@ public final class Leader {
         liquidity = new Liquidity(market, proposals, this::gateway, tactics, time);
         decisions = new Decisions(proposals, time, tactics.unfinishedMax(), listener);
         reconsidering = new OrderWalk<>(decisions.sweeps::run, List.of(this::openAfter), this::lookAgain);
-        routing = new Routing(proposals, liquidity, tactics, time, listener, decisions);
+        routing = new Routing(proposals, liquidity, tactics, time, listener, decisions, this::servePatientBefore);
         killSwitches =
                 new KillSwitches(proposals, decisions.endings, new NearestFirst(proposals, routing.recalls::distance));
         corrections = new CorrectionHandler(proposals, routing.ends, this::gateway, time, listener);
@@ -368,6 +368,10 @@ public final class Leader {
     /** The caller also stops this leader's timers and closes its connections. */
     public void close() {
         restingOrders.close();
+    }
+
+    private boolean servePatientBefore(Order taker, long netCostMicros) {
+        return restingOrders.serveBefore(taker, netCostMicros);
     }
 
     private @Nullable Long openAfter(@Nullable Long number) {

@@ -53,10 +53,9 @@ class IdleOrdersTest {
 
     @Test
     void sizeThatAClaimHidIsOfferedOnceTheClaimHasGoneThoughNoBookChanges() {
-        shard.restOnA();
-        shard.waitMillis(900);
         shard.b.asks(5_200, 100);
         shard.buy(IOC);
+        shard.restOnA();
         shard.waitMillis(5);
         assertThat(shard.a.cancels).isEmpty();
 

@@ -6,7 +6,9 @@ import java.util.function.BooleanSupplier;
 /** Clocks that stand still while one order is planned, which would otherwise read them some hundred times. */
 public final class HeldTime implements Time {
     private final Time time;
-    private boolean held;
+    /** More than one while an order's plan waits for an earlier order's. */
+    private int holds;
+
     private long nowNs;
     private long wallMicros;
     private long latestMicros;
@@ -16,30 +18,33 @@ public final class HeldTime implements Time {
     }
 
     public void hold() {
+        if (holds++ > 0) {
+            return;
+        }
+
         nowNs = time.nowNs();
         // Read first, so that it is ahead of the other only if the clocks disagree.
         latestMicros = time.latestMicros();
         wallMicros = time.wallMicros();
-        held = true;
     }
 
     public void release() {
-        held = false;
+        holds--;
     }
 
     @Override
     public long nowNs() {
-        return held ? nowNs : time.nowNs();
+        return holds > 0 ? nowNs : time.nowNs();
     }
 
     @Override
     public long wallMicros() {
-        return held ? wallMicros : time.wallMicros();
+        return holds > 0 ? wallMicros : time.wallMicros();
     }
 
     @Override
     public long latestMicros() {
-        return held ? latestMicros : time.latestMicros();
+        return holds > 0 ? latestMicros : time.latestMicros();
     }
 
     @Override

@@ -15,6 +15,8 @@ import java.util.function.LongConsumer;
  * in what follows it: the commands, the cancel, the venue's report and the notice, which no slice's budget sees.
  */
 public final class PacedJobs {
+    private static final long OUT_OF_TURN_FACTOR = 4;
+
     private final Time time;
     private final Consumer<BooleanSupplier> slices;
     private final LongConsumer attend;
@@ -72,6 +74,11 @@ public final class PacedJobs {
         count(order).acted = true;
     }
 
+    /** Whether a caller that cannot wait for its turn may set one more order going. It may run a little ahead of the jobs. */
+    public boolean hasRoomOutOfTurn() {
+        return waitForRoomNs(OUT_OF_TURN_FACTOR * unfinishedMax) == 0;
+    }
+
     boolean counts(long order) {
         return !unfinished.isEmpty() && unfinished.containsKey(order);
     }
@@ -116,7 +123,7 @@ public final class PacedJobs {
     }
 
     private boolean step() {
-        long waitNs = waitForRoomNs();
+        long waitNs = waitForRoomNs(unfinishedMax);
         if (waitNs > 0) {
             state = State.WAITING;
             resumeAfter(Math.max(waitNs, Time.MILLIS));
@@ -130,8 +137,8 @@ public final class PacedJobs {
         return state == State.WORKING;
     }
 
-    private long waitForRoomNs() {
-        while (unfinished.size() >= unfinishedMax) {
+    private long waitForRoomNs(long most) {
+        while (unfinished.size() >= most) {
             Iterator<Unfinished> oldest = unfinished.values().iterator();
             long leftNs = oldest.next().sinceNs + patienceNs - time.nowNs();
             if (leftNs > 0) {

@@ -39,6 +39,9 @@ public final class ContractQueue implements Book.Watcher {
     /** After so many moves between two rounds, book changes move more children only with messages to spare. */
     private static final int MOVES_UNSPARING = 8;
 
+    /** Before an order takes, at most so many of those that wait are looked at. */
+    private static final int LOOKS_BEFORE_A_TAKER = 512;
+
     private final String contract;
     private final Context context;
     private final Sides all = new Sides();
@@ -65,6 +68,9 @@ public final class ContractQueue implements Book.Watcher {
     private boolean watching;
     private Time.@Nullable Alarm round;
     private Time.Alarm topUp = Time.Alarm.NONE;
+    /** An order is being offered size in its turn, so nobody goes before it. */
+    private boolean offering;
+
     private int passes;
     private int movesSinceRound;
     /** What the last reviews to the end took, less the rounds since. */
@@ -165,6 +171,31 @@ public final class ContractQueue implements Book.Watcher {
         }
         passes = 0;
         reviewFirst.restart();
+    }
+
+    /** Serves the taker's elders at once, boldest first. The work is bounded, so that no book is large enough to hold a new order up. */
+    boolean serveBefore(Order taker, long netCostMicros) {
+        OrderWalk.Members<Place> side =
+                OrderWalk.Members.of(taker.terms().yesSide() == Side.BUY ? all.buys : all.sells);
+        boolean served = false;
+        int passed = 0;
+        Place place = offering || !watching ? null : side.after(null);
+        for (int looks = 0; place != null && looks < LOOKS_BEFORE_A_TAKER && passed < PASSES_MAX; looks++) {
+            if (-place.rank() * Dollars.MICROS_PER_PRICE_UNIT < netCostMicros
+                    || !context.decisions.reviews.hasRoomOutOfTurn()) {
+                break;
+            }
+            if (place.order() < taker.number()) {
+                switch (review(place, movesSinceRound >= MOVES_UNSPARING)) {
+                    case NOTHING_OFFERED -> passed = PASSES_MAX;
+                    case PASSED_OVER -> passed++;
+                    case MOVED, HAS_FREE_SIZE -> served = true;
+                    case NOT_ASKED -> {}
+                }
+            }
+            place = side.after(place);
+        }
+        return served;
     }
 
     @Override
@@ -298,10 +329,12 @@ public final class ContractQueue implements Book.Watcher {
         if (outcome == ChildRecalls.Review.MOVED) {
             movesSinceRound++;
             context.decisions.reviews.actedOn(place.order());
-        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE
-                && !sendsNow(context.decisions.reviews, place)
-                && !context.routing.scheduler.waitsToTake(place.order())) {
-            return ChildRecalls.Review.PASSED_OVER;
+        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
+            offering = true;
+            boolean takes =
+                    sendsNow(context.decisions.reviews, place) || context.routing.scheduler.waitsToTake(place.order());
+            offering = false;
+            return takes ? outcome : ChildRecalls.Review.PASSED_OVER;
         }
         return outcome;
     }

@@ -7,6 +7,7 @@ import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.routing.OrderWork;
+import io.crossvenue.core.lead.routing.PatientOrders;
 import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.order.Order;
 import java.util.HashMap;
@@ -18,7 +19,7 @@ import java.util.Map;
 import java.util.Set;
 
 /** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
-public final class RestingOrders {
+public final class RestingOrders implements PatientOrders {
     /** Book changes are gathered for this long, so that a hot contract is not planned at the rate of its feed. */
     private static final long GATHER_NS = Time.MILLIS;
 
@@ -59,6 +60,12 @@ public final class RestingOrders {
             contracts.remove(contract);
             queue.close();
         }
+    }
+
+    @Override
+    public boolean serveBefore(Order taker, long netCostMicros) {
+        ContractQueue queue = contracts.get(taker.key().contract());
+        return queue != null && queue.serveBefore(taker, netCostMicros);
     }
 
     /** Until now no book is watched and no timer is set, so that a new leader's time goes to inheriting orders. */

@@ -22,6 +22,7 @@ import io.crossvenue.core.plan.Planner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -55,6 +56,9 @@ public final class ChildRecalls {
     private final WaitingOrders queued;
     private final Time time;
     private final Consumer<RoutingEvent> events;
+
+    /** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
+    record Move(List<Offer> legs, int limit, long untilNs) {}
 
     /** What came of offering the books' size to an order. */
     public enum Review {
@@ -171,21 +175,33 @@ public final class ChildRecalls {
             }
             leaving |= comingBack(child);
         }
-        tendMove(order, work, leaving);
+        tendMove(order, work);
         reserved.tend(order, work, leaving);
     }
 
-    /** Other orders wait for a move's claim, so it ends once the size will not be taken, or the cancel's answer is late. */
-    private void tendMove(Order order, OrderWork work, boolean leaving) {
-        if (work.movingUntilNs != OrderWork.NEVER) {
-            long leftNs = work.movingUntilNs - time.nowNs();
-            boolean filledWhereItWas = order.free() == 0 && !leaving;
-            if (filledWhereItWas || order.stop() != null || leftNs <= 0) {
-                endMove(order, work);
-            } else {
-                scheduler.later(order, work, leftNs);
-            }
+    /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
+    private void tendMove(Order order, OrderWork work) {
+        Move move = work.move;
+        if (move == null) {
+            return;
         }
+        endMove(order, work);
+        Terms wanted = Objects.requireNonNullElse(order.amending(), order.terms());
+        long size = wanted.size() - order.reserved();
+        for (Child child : order.unsettledChildren()) {
+            size += comingBack(child) ? child.atRisk() : 0;
+        }
+        boolean timid = wanted.side().cost(wanted.limit() - move.limit) < 0;
+        if (size > 0 && !timid && order.stop() == null && move.untilNs - time.nowNs() > 0) {
+            claim(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));
+        }
+    }
+
+    /** Without a claim, every standing order would come back for the same size. */
+    private void claim(Order order, OrderWork work, Move move) {
+        work.move = move;
+        scheduler.later(order, work, move.untilNs - time.nowNs());
+        move.legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
     }
 
     /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
@@ -278,8 +294,8 @@ public final class ChildRecalls {
 
     /** Gives up the size that the order had claimed for a move. */
     public void endMove(Order order, OrderWork work) {
-        if (work.movingUntilNs != OrderWork.NEVER) {
-            work.movingUntilNs = OrderWork.NEVER;
+        if (work.move != null) {
+            work.move = null;
             liquidity.own(order.key().contract()).release(order.id());
         }
     }
@@ -322,11 +338,10 @@ public final class ChildRecalls {
             if (worthMoving(order, work, child, legs)
                     && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
-                // Without a claim every standing order would come back for the same size.
+
                 long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
-                work.movingUntilNs = time.nowNs() + claimNs;
-                scheduler.later(order, work, claimNs);
-                legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
+                endMove(order, work);
+                claim(order, work, new Move(legs, order.terms().limit(), time.nowNs() + claimNs));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
             }

@@ -25,8 +25,8 @@ public final class OrderWork {
     @Nullable
     RunningPrice market;
 
-    /** Until when it claims size that it will take once its resting child is back, if it does. */
-    public long movingUntilNs = NEVER;
+    /** Set while its resting child is coming back to take size elsewhere. */
+    ChildRecalls.@Nullable Move move;
     /** The price at which it last rested, which the desk's other side may not cross until it is back. */
     public @Nullable Own reserved;
     /** The venue where it last rested. */
@@ -34,9 +34,6 @@ public final class OrderWork {
 
     /** When its child left that venue. */
     public long leftNs = NEVER;
-
-    /** How long it then stays away, even if no taker is in its way. */
-    long awayNs;
 
     public long reservedUntilNs = NEVER;
     /** When this leader last took an amendment of it, by the log's stamps. */

@@ -15,6 +15,7 @@ import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Market;
+import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -55,6 +56,7 @@ public final class Routing implements Decisions.Decider {
     private final Waits waits;
     private final Refills refills;
     private final WaitingOrders queued;
+    private final PatientOrders patient;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -67,8 +69,10 @@ public final class Routing implements Decisions.Decider {
             Tactics tactics,
             Time time,
             LeaderListener listener,
-            Decisions decisions) {
+            Decisions decisions,
+            PatientOrders patient) {
         LongConsumer again = decisions::attend;
+        this.patient = patient;
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.tactics = tactics;
@@ -226,6 +230,8 @@ public final class Routing implements Decisions.Decider {
     }
 
     private List<PlanStep.Wait> route(Order order, OrderWork work) {
+        // An order that has given up its place to take some size does not offer that size around again.
+        boolean hadItsTurn = work.move != null;
         recalls.endMove(order, work);
         long size = caps.routable(order) - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
@@ -239,30 +245,48 @@ public final class Routing implements Decisions.Decider {
             }
             return List.of();
         }
-        return carryOut(order, work, closes.makeWay(order, work.time(order, time), planInTurn(order, work, size)));
+        List<PlanStep> plan = planInTurn(order, work, size, hadItsTurn);
+        return carryOut(order, work, closes.makeWay(order, work.time(order, time), plan));
     }
 
-    /** No order takes size that an earlier one is waiting to use. Each such order is planned first, and then this one again. */
-    private List<PlanStep> planInTurn(Order order, OrderWork work, long size) {
+    /** No order takes size that an earlier one could use. Each such order is served first, and then this one is planned again. */
+    private List<PlanStep> planInTurn(Order order, OrderWork work, long size, boolean hadItsTurn) {
         Set<Long> served = new HashSet<>(0);
+        boolean patientServed = hadItsTurn;
         while (true) {
             List<PlanStep> plan = planner.plan(order, scheduler.taker(order, work, size));
             events.accept(RoutingEvent.ORDER_PLANNED);
             long earlier = SideQueue.NOBODY;
+            long bestCost = Long.MAX_VALUE;
             for (PlanStep step : plan) {
                 for (Offer leg : taken(step)) {
                     earlier = Math.min(earlier, queued.firstBefore(order, leg, served));
+                    bestCost = Math.min(
+                            bestCost,
+                            order.terms().side().cost(leg.levels().get(0).netMicros()));
                 }
             }
-            if (earlier == SideQueue.NOBODY) {
+            if (earlier != SideQueue.NOBODY) {
+                served.add(earlier);
+                decide(earlier);
+            } else if (bestCost != Long.MAX_VALUE
+                    && !patientServed
+                    && patient.serveBefore(order, ofYes(order.terms(), bestCost))) {
+                patientServed = true;
+            } else {
                 return plan;
             }
-            served.add(earlier);
-            decide(earlier);
             if (work.arrival != null) {
                 work.arrival = survey.plan(order.key().trader(), order.key().contract(), order.terms());
             }
         }
+    }
+
+    /** Turns a cost in the order's outcome into one of YES. Each is equally far from the limit. */
+    private static long ofYes(Terms terms, long costMicros) {
+        return costMicros
+                + (terms.yesSide().cost(terms.yesLimit()) - terms.side().cost(terms.limit()))
+                        * Dollars.MICROS_PER_PRICE_UNIT;
     }
 
     /** The size that a step puts out of earlier orders' reach. */

@@ -1,0 +1,141 @@
+package io.crossvenue.core.lead;
+
+import static io.crossvenue.core.lead.TestOrders.on;
+import static io.crossvenue.core.lead.TestOrders.terms;
+import static io.crossvenue.core.order.ChildState.CANCELLED;
+import static io.crossvenue.core.order.ChildState.REJECTED;
+import static io.crossvenue.core.order.ChildState.WORKING;
+import static io.crossvenue.core.order.Side.BUY;
+import static io.crossvenue.core.order.TimeInForce.GTC;
+import static io.crossvenue.core.order.TimeInForce.IOC;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Terms;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
+class OlderOrdersFirstTest {
+    private final TestShard shard =
+            new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 1_000_000, 0, Fees.FREE), Outcome.YES);
+
+    @Test
+    void aRestingOrderGetsNewSizeAndTheNewOrderTheNextBest() {
+        long older = shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+
+        long newer = shard.buy(IOC);
+        assertThat(takenBy(newer)).containsExactly("100 at 5100");
+
+        shard.a.reports(CANCELLED, 0);
+        assertThat(takenBy(older)).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void anOrderWithTimeToWorkGetsNewSizeFirst() {
+        Terms terms = terms(BUY, 100, 5_200, IOC);
+        long older = shard.submit(terms.with(terms.options().withWorkForMillis(20_000)));
+        shard.waitMillis(500);
+        shard.b.asks(5_000, 100);
+
+        long newer = shard.buy(GTC);
+
+        assertThat(takenBy(older)).containsExactly("100 at 5000");
+        assertThat(takenBy(newer)).isEmpty();
+    }
+
+    @Test
+    void sizeThatARejectedChildGaveUpGoesToTheRestingOrder() {
+        shard.b.shows(true, 4_900, 10);
+        shard.b.asks(5_000, 100);
+        long rejected = shard.buy(IOC);
+        long older = shard.restOnA();
+        shard.waitMillis(5);
+        shard.cancel(rejected);
+        shard.b.reports(REJECTED, 0);
+        shard.waitMillis(200);
+
+        long newer = shard.buy(IOC);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(takenBy(newer)).isEmpty();
+        assertThat(takenBy(older)).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void olderOrdersThatCannotUseTheSizeHoldNobodyUp() {
+        shard.b.shows(true, 4_900, 10);
+        rest(on("A", terms(BUY, 100, 5_200, GTC)));
+        rest(terms(BUY, 10_000, 5_200, GTC));
+        rest(terms(BUY, 100, 4_900, GTC));
+        shard.b.asks(5_000, 100);
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+        assertThat(shard.a.cancels).isEmpty();
+    }
+
+    @Test
+    void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
+        assertThat(movesBeforeNewOrders(1_500)).isEqualTo(new OlderOrdersFirstTest().movesBeforeNewOrders(400));
+    }
+
+    private int movesBeforeNewOrders(int resting) {
+        for (int i = 0; i < resting; i++) {
+            shard.restOnA();
+            shard.waitMillis(1);
+        }
+        shard.b.asks(5_000, 1_000_000);
+        for (int i = 0; i < 20; i++) {
+            assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+        }
+        return shard.a.cancels.size();
+    }
+
+    @Test
+    void aMovingOrderGivesUpWhatHasFilledWhereItRested() {
+        long moving = shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1);
+        shard.a.reports(WORKING, 70, ScriptedVenue.fill("x", 70));
+
+        assertThat(takenBy(shard.submit(terms(BUY, 70, 5_200, IOC)))).containsExactly("70 at 5000");
+        assertThat(takenBy(shard.submit(terms(BUY, 10, 5_200, IOC)))).containsExactly("10 at 5100");
+        shard.a.reports(CANCELLED, 70);
+        assertThat(takenBy(moving)).containsExactly("30 at 5000");
+    }
+
+    @Test
+    void aMovingOrderGivesUpWhatItsTraderNoLongerWants() {
+        long moving = shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1);
+
+        shard.amend(moving, new Amendment("less", 30_00, 0));
+        assertThat(takenBy(shard.submit(terms(BUY, 70, 5_200, IOC)))).containsExactly("70 at 5000");
+
+        shard.amend(moving, new Amendment("lower", 0, 4_800));
+        assertThat(takenBy(shard.submit(terms(BUY, 30, 5_200, IOC)))).containsExactly("30 at 5000");
+    }
+
+    private void rest(Terms terms) {
+        shard.submit(terms);
+        shard.a.reports(WORKING, 0);
+    }
+
+    private List<String> takenBy(long order) {
+        return shard.order(order).children().stream()
+                .filter(child -> !child.intent().resting())
+                .map(child -> Sizes.text(child.intent().size()) + " at "
+                        + child.intent().price())
+                .toList();
+    }
+}
