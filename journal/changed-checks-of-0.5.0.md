@@ -62,6 +62,8 @@ The reviewer then spoiled the router in five ways, and gave the same records to 
 | Less than the venue's step was left | Right. |
 | The size was behind a colleague | Stricter. Size that was surely ahead now counts. |
 
+The excuses for holds, for claims and for a share that waited for a child [have since been narrowed](holds-in-the-audit.md#narrowing-the-excuses).
+
 | Test | What had changed | Verdict |
 |---|---|---|
 | `PriceCheckTest` | One finding went, and four cases now start their child 190 or 200 ms earlier. | Different by design: those claims are now firm, so the cases use claims that have lapsed. Each new excuse has a near miss. |
@@ -81,7 +83,7 @@ A seed takes another course whenever plans change, so a later pass proves little
 | Campaign seed 12 | A false alarm. The share that waited paid less than birch would have cost. | The same records now pass. |
 | Campaign seed 44160060 | The router ended an order short, beside a colleague's child that was rejected and sent again. | Fixed by 7fdb9662. A scripted copy of the case ends short without that commit, and sends its child with it. The old records still fail. |
 | Campaign seed 183 at f0a55400 | [A fraction raised a whole child's price.](bugs/fraction-raises-a-childs-price.md) | Fixed. |
-| `BaselineTest`'s seed 44 at f0a55400 | A false alarm. An earlier order's child had claimed the size, but the venue's record has no end for that child, and `PriceExcuses` counts only those that have one. | **Open** in the audit. The same records still fail. |
+| `BaselineTest`'s seed 44 at f0a55400 | A false alarm. An earlier order's child had claimed the size, but the venue's record has no end for that child, and `PriceExcuses` counted only those that have one. | Fixed. The same records now pass. |
 
 ## The simulator
 
@@ -192,7 +194,7 @@ A further model-run reviewer, who wrote none of this, read the mends of the last
 | The two rows in `PositionCommandsTest` | Different by design, and as exact. 40 at 0.25 cost 10.00, and the next day's 88.25 less that cost is 78.25. |
 | The lost fill in `StandingBookTest` | Stricter, since the old test was expected to fail. It times only the orders that filled whole. |
 | The excuse in `EndCheck` | As strict on every venue that existed before, since only Kalshi's protocol forgets rejects. It is still wide there on real processes. |
-| Kalshi's fee and the extra seeds in the campaign | As strict for the 300 seeds. **Slightly looser** for the 120 with an `enterBy`, which got no extra seeds for those that now speak Kalshi's protocol. |
+| Kalshi's fee and the extra seeds in the campaign | As strict for the 300 seeds. **Slightly looser** for the 120 with an `enterBy`, which got no extra seeds for those that now speak Kalshi's protocol. Each time to enter by has since had 30 seeds without that protocol. |
 | `PriceCheck.endedShort` | As strict. For whole sizes the new condition is the old one. |
 
 ## The cycle, floods and starved routers

@@ -22,7 +22,7 @@ Two rules break that order for a small last part: only some venues trade fractio
 
 In a still market, this gives up at most the gain on one contract, or the rounding of a few fees.
 
-**Checked on the same course.** The fix was applied to the first two runs' code, for orders of that one size only. Each order reached the same plan at the same microsecond, sent 113 at 0.48 or 99 at 0.08 instead, and its run passed the audit.
+**Checked on the same course.** The fix was applied to each run's code, for orders of that one size only. Each order reached the same plan at the same microsecond, left the dearer level out, and its run passed the audit.
 `FractionsTest` and `ListingTermsTest` have cases that fail without the fix.
 
 **Not changed.** A child that must reach a dearer level to make up its venue's least size still gets that level's price. The better level cannot be had in any other way, and the child is no larger than that least size.

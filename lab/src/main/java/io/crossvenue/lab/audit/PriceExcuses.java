@@ -1,14 +1,10 @@
 package io.crossvenue.lab.audit;
 
 import io.crossvenue.lab.audit.BestPrices.Side;
+import io.crossvenue.lab.audit.FailedClaims.Claim;
 import io.crossvenue.lab.audit.Parent.Child;
 import io.crossvenue.lab.audit.PriceCheck.Miss;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -27,50 +23,39 @@ final class PriceExcuses {
     private final BestPrices prices;
     private final OwnOffers own;
     private final HeldSize held;
-    private final Map<Side, NavigableMap<Long, List<Take>>> taken = new HashMap<>();
-
-    /** The desk's takers that fell short, or were rejected or lost, by when word of that left their venue. */
-    private final Map<Side, NavigableMap<Long, List<Failure>>> failures = new HashMap<>();
+    private final FailedClaims claims;
+    private final Timelines<Side, Take> taken = new Timelines<>();
 
     private record Take(long submittedAt, long sentAt, long size) {}
-
-    private record Failure(long submittedAt, long sentAt, long price, long size) {}
 
     PriceExcuses(RunFacts run, BestPrices prices) {
         this.run = run;
         this.prices = prices;
         own = new OwnOffers(run, prices);
-        held = new HeldSize(run, prices);
+        held = new HeldSize(run, prices, this::freeToHold);
+        claims = new FailedClaims(run);
     }
 
     void add(Parent parent) {
         Line submit = parent.submit;
         for (Child child : parent.children) {
             own.add(parent, child);
-            addTaker(child, submit == null ? child.order.t : submit.t);
+            addTaker(child, submit == null ? child.order.t : submit.t, submit == null ? "" : submit.shard);
         }
         if (submit != null) {
             held.add(parent, submit);
         }
     }
 
-    private void addTaker(Child child, long submittedAt) {
+    private void addTaker(Child child, long submittedAt, String shard) {
         Side opposite = new Side(child.order.venue, child.order.contract, !child.order.buy);
         if (!prices.recorded(opposite)) {
             return;
         }
-        Line done = child.done;
-        if (done != null && child.order.ioc && child.filled < child.size) {
-            long toldAt = child.answeredAt == Long.MAX_VALUE ? done.t : Math.max(done.t, child.answeredAt);
-            file(
-                    failures,
-                    opposite,
-                    toldAt,
-                    new Failure(submittedAt, child.sentAt(), child.order.price, child.size - child.filled));
-        }
+        claims.add(opposite, child, submittedAt, shard);
         for (Line fill : child.fills) {
             if (fill.t <= child.arrivedAt()) {
-                file(taken, opposite, fill.t, new Take(submittedAt, child.sentAt(), fill.size));
+                taken.add(opposite, fill.t, new Take(submittedAt, child.sentAt(), fill.size));
             }
         }
     }
@@ -96,9 +81,20 @@ final class PriceExcuses {
                 - Math.max(takenAfterwards(miss, t), stillHeld);
     }
 
+    /** How much of a price was surely there for an order to hold: no child of the desk's hid it, took it or claimed it. */
+    private long freeToHold(Miss offer, long t) {
+        long claimed =
+                claims.standing(offer, offer.from(), t).mapToLong(Claim::size).sum();
+        long takenOrOnItsWay = taken.within(offer.side(), offer.from(), t + LATE_REPORT_MICROS)
+                .filter(take -> take.sentAt <= t + run.outages.jitterMicros())
+                .mapToLong(Take::size)
+                .sum();
+        return Math.max(0, own.sizeInFront(offer) - takenOrOnItsWay - claimed);
+    }
+
     /** If other firms made up for what the desk took meanwhile, a feed that lags could not yet show it. */
     private long takenMeanwhile(Miss miss) {
-        return within(taken, miss.side(), miss.from(), miss.until())
+        return taken.within(miss.side(), miss.from(), miss.until())
                 .mapToLong(Take::size)
                 .sum();
     }
@@ -116,7 +112,7 @@ final class PriceExcuses {
     }
 
     private Stream<Take> takesAfterwards(Miss miss, long t) {
-        return within(taken, miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
+        return taken.within(miss.side(), miss.until(), miss.until() + CLAIM_MICROS)
                 .filter(take -> cameFirst(miss, t, take.submittedAt, take.sentAt));
     }
 
@@ -138,30 +134,23 @@ final class PriceExcuses {
         return child.done != null && child.done.t + run.venue(child.order.venue).answerMicros() < t;
     }
 
-    /** What other children had claimed during this time, and then did not get. A claim lapses once the feed has passed its child's arrival. */
+    /** What the children that came first had claimed during this time, and then did not get. */
     private long aimedAt(Miss miss, long from, long t) {
-        long lastsMicros =
-                miss.feedMicros() + 2 * run.venue(miss.side().venue()).roundTripMicros();
-        return failing(miss, from - run.venue(miss.side().venue()).roundTripMicros(), t)
-                .filter(child ->
-                        child.sentAt > from - lastsMicros && cameFirst(miss, t, child.submittedAt, child.sentAt))
-                .mapToLong(Failure::size)
+        return claims.standing(miss, from, t)
+                .filter(claim -> cameFirst(miss, t, claim.submittedAt(), claim.sentAt()))
+                .mapToLong(Claim::size)
                 .sum();
     }
 
-    /** The children that were out for the price during this time, and that did not fill. */
-    private Stream<Failure> failing(Miss miss, long from, long until) {
-        return within(failures, miss.side(), from, miss.until() + LATE_REPORT_MICROS)
-                .filter(child -> child.sentAt <= until
-                        && miss.side().reaches(child.price, miss.best().price()));
-    }
-
-    /** A share waited for that book, and then did at least as well. It waited for a colleague, a child, a feed or a silent venue. */
+    /** A share waited for that book, and then did at least as well. It waited for a colleague, a standing claim, a feed or a silent venue. */
     private long betteredAfterAWait(Miss miss, long t) {
         long lastDearerAt = dearerSentAt(miss).max().orElse(t);
         long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1) || own.justJoined(miss, t)
                 ? Long.MAX_VALUE
-                : failing(miss, lastDearerAt, t).mapToLong(Failure::size).sum();
+                : claims.standing(miss, t, t)
+                        .filter(claim -> claim.toldAt() >= lastDearerAt)
+                        .mapToLong(Claim::size)
+                        .sum();
         return Math.max(
                 betteredAfter(miss, own.firstLeftAt(miss)), Math.min(awaited, betteredAfter(miss, lastDearerAt)));
     }
@@ -187,17 +176,5 @@ final class PriceExcuses {
         return miss.parent().filled() == miss.submit().size && later.stream().noneMatch(fill -> dearer(fill, miss))
                 ? later.stream().mapToLong(fill -> fill.size).sum()
                 : 0;
-    }
-
-    private static <T> void file(Map<Side, NavigableMap<Long, List<T>>> bySide, Side side, long t, T event) {
-        bySide.computeIfAbsent(side, first -> new TreeMap<>())
-                .computeIfAbsent(t, first -> new ArrayList<>())
-                .add(event);
-    }
-
-    private static <T> Stream<T> within(
-            Map<Side, NavigableMap<Long, List<T>>> bySide, Side side, long from, long until) {
-        return bySide.getOrDefault(side, new TreeMap<>()).subMap(from, until).values().stream()
-                .flatMap(List::stream);
     }
 }

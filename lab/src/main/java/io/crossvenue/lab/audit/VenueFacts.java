@@ -51,6 +51,7 @@ final class VenueFacts {
     private long highestLimitPerSec;
     private long awaySince = Line.NEVER;
     private long frozenSince = Line.NEVER;
+    private long firstUpsetAt = Spans.FOR_EVER;
     private long lastLineAt = Line.NEVER;
     private int ignored;
     private long ignoredSince;
@@ -137,7 +138,13 @@ final class VenueFacts {
     }
 
     void upset(long t) {
+        firstUpsetAt = Math.min(firstUpsetAt, t);
         unsteady.add(t, t + RETURN_MICROS);
+    }
+
+    /** If so, a router may still be going by round trips that were slower than the present ones. */
+    boolean wasUpsetBefore(long t) {
+        return firstUpsetAt < t;
     }
 
     /** Call it too at the record's end, with {@link Spans#FOR_EVER}. */

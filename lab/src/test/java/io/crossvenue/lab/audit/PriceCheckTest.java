@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Order L buys 100 at up to 0.53, from 5 s to 5.01 s. Birch shows an offer with a fee of a cent. */
 class PriceCheckTest {
     private static final String IOC = "'timeInForce':'ioc'";
+    private static final String TAKER = "'contract':'C0','side':'buy','price':'0.50'," + IOC;
 
     @TempDir
     Path folder;
@@ -116,8 +117,17 @@ class PriceCheckTest {
                 named("the child that was held up was for a worse price", heldUntil(7_000, "0.52", false)),
                 named("it went back to a far venue with no time to spare", heldUntil(5_990, "0.50", true)),
                 named("the child that it waited for set out only afterwards", waitsForAChild(5_004, 50, "0.50")),
-                named("the child that it waited for wanted less", waitsForAChild(4_800, 10, "0.50")),
+                named("the child that it waited for wanted less", waitsForAChild(4_990, 10, "0.50")),
                 named("a share did worse after it had waited for a child", waitsForAChild(4_800, 50, "0.52")),
+                named("a share did better beside a claim that had lapsed", waitsForAChild(4_800, 50, "0.50")),
+                named("that claim had lapsed before both its dear rounds", waitsAfterPayingTwice(4_800)),
+                named("a share did worse after a later order's child had failed", waitsForALaterOrder("0.52")),
+                named(
+                        "a claim had lapsed by birch's quick trips",
+                        birchIsTimed(claims(pays("0.52"), 4_950, 100, "0.50"))),
+                named("the claim of a child with no end had lapsed", claimsForEver(4_850)),
+                named("an earlier order had a cheaper price to hold", holdsBesideCedar("0.49")),
+                named("an earlier order's time was long up", holderWorksFor(200)),
                 named("the earlier order's child had long been stuck", snatched(100, 4_752, 6_900)),
                 named("a share did worse after a colleague had left", secondRound(colleagueLeaves(), "0.52")),
                 named(
@@ -153,7 +163,15 @@ class PriceCheckTest {
                 named("its first child at a venue came back too late for another", heldUntil(5_990, "0.50", false)),
                 named("it paid more at the last moment, after a second try", triesAndThenPays(2)),
                 named("its second child there was held up past its time", heldUntil(7_000, "0.50", true)),
-                named("a share waited for an earlier child and then did better", waitsForAChild(4_800, 50, "0.50")),
+                named("a share waited for an earlier child and then did better", waitsForAChild(4_990, 50, "0.50")),
+                named("a share waited for a later order's child and then did better", waitsForALaterOrder("0.50")),
+                named("a claim stood, since birch had not been timed", claims(pays("0.52"), 4_950, 100, "0.50")),
+                named(
+                        "a claim stood even by birch's quick trips",
+                        birchIsTimed(claims(pays("0.52"), 4_970, 100, "0.50"))),
+                named("a child with no end in the record had claimed it", claimsForEver(4_990)),
+                named("an earlier order could have held either price", holdsBesideCedar("0.50")),
+                named("an earlier order still had time to use what it held", holderWorksFor(2_000)),
                 named("a later order's child was on its way to the offer", colleagueTakes(100, 5_001, 5_002, 5_023)),
                 named(
                         "its time was up before a far venue could rule a lost child out",
@@ -165,7 +183,7 @@ class PriceCheckTest {
                         holds(pays("0.52"), 4_950, 100, "", 5_400)),
                 named("an earlier order's child had claimed it", claims(pays("0.52"), 4_990, 100, "0.50")),
                 named("it ended short while that claim stood", claims(unfilled(IOC), 4_990, 100, "0.50")),
-                named("the child that it waited for was out during both its dear rounds", waitsAfterPayingTwice(4_800)),
+                named("the child that it waited for was out during both its dear rounds", waitsAfterPayingTwice(4_990)),
                 named("all that was ahead of a colleague may have left", colleagueJoins(100)),
                 named(
                         "the report of a colleague's end was late",
@@ -456,6 +474,56 @@ class PriceCheckTest {
                 .venue(sentMs, "birch", "order", "N-1", keys)
                 .done(5_100, "birch", "N-1", "rejected")
                 .report(5_101, "N", "cancelled", 0);
+    }
+
+    /** Birch has read an earlier order's child, and still holds it up when its record ends. */
+    private static RunRecords claimsForEver(long sentMs) {
+        return offer(unfilled(IOC), "0.50", 4_000, 6_000)
+                .order(sentMs - 2, "N", 100)
+                .venue(sentMs, "birch", "order", "N-1", TAKER + ",'size':100")
+                .venue(5_090, "birch", "query", "N-1", "")
+                .report(5_101, "N", "cancelled", 0);
+    }
+
+    /** Birch has lately answered eight children, in 2 ms each. */
+    private static RunRecords birchIsTimed(RunRecords records) {
+        records.order(3_500, "Q", 1);
+        for (int n = 1; n <= 8; n++) {
+            records.venue(3_500 + 10 * n, "birch", "order", "Q-" + n, TAKER + ",'size':1")
+                    .done(3_501 + 10 * n, "birch", "Q-" + n, "cancelled")
+                    .venue(3_502 + 10 * n, "birch", "answered", "Q-" + n, "");
+        }
+        return records.report(3_600, "Q", "cancelled", 0);
+    }
+
+    /** A later order's child is out for birch's offer when the order sends its first. */
+    private static RunRecords waitsForALaterOrder(String secondPrice) {
+        RunRecords records = submitted(IOC)
+                .order(5_002, "N", 50)
+                .venue(5_004, "birch", "order", "N-1", TAKER + ",'size':50")
+                .child(5_005, "alder", "L-1", 50)
+                .fill(5_006, "alder", "L-1", 50, "0.52", "0")
+                .done(5_006, "alder", "L-1", "filled")
+                .done(5_100, "birch", "N-1", "rejected")
+                .report(5_101, "N", "cancelled", 0);
+        return secondRound(records, secondPrice);
+    }
+
+    /** Order N holds 100, and both birch and cedar offer that much. */
+    private static RunRecords holdsBesideCedar(String price) {
+        String keys = "'contract':'C0','side':'sell','price':'%s','size':100,'fee':'0.01','worstFee':'0.01','from':0";
+        return holds(pays("0.52"), 4_950, 100, "", 5_400)
+                .line("venues/cedar.jsonl", 6_000, "best", keys.formatted(price));
+    }
+
+    /** Order N has 100 unsent, and stays open until its one small child is rejected. */
+    private static RunRecords holderWorksFor(long ms) {
+        return offer(pays("0.52"), "0.50", 4_500, 6_000)
+                .submit(4_400, "N", 101, IOC + ",'workForMs':" + ms)
+                .ack(4_401, "N", "N")
+                .venue(4_402, "alder", "order", "N-1", TAKER + ",'size':1")
+                .done(5_500, "alder", "N-1", "rejected")
+                .report(5_501, "N", "cancelled", 0);
     }
 
     /** The order pays more for 50 at 5,002 and again at 5,006, and then gets its last 100 cheaply. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -72,21 +73,32 @@ class CampaignTest {
 
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
-        long lastSeed = LongStream.iterate(1, seed -> seed + 1)
-                .filter(seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed))
-                .skip(SEEDS_WITHOUT_OPERATOR - 1)
-                .findFirst()
-                .orElseThrow();
+        long lastSeed = lastSeed(
+                1, SEEDS_WITHOUT_OPERATOR, seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed));
 
         assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
     }
 
-    /** Not one of a seed's draws, because it turns away the orders that would otherwise wait out an outage. */
+    /**
+     * This is not one of a seed's draws, because it turns away the orders that would otherwise wait out an outage. Each time
+     * gets 30 seeds, and those that speak Kalshi's protocol come on top.
+     */
     @ParameterizedTest
-    @CsvSource({"5, 1, 30", "50, 31, 60", "500, 61, 90", "10000, 91, 120"})
-    void everyPromiseHoldsWhenOrdersHaveATimeToEnterBy(int withinMs, long firstSeed, long lastSeed)
-            throws InterruptedException {
-        passes(firstSeed, lastSeed, "orders.enterWithinMs=" + withinMs);
+    @CsvSource({"5, 1", "50, 31", "500, 61", "10000, 91"})
+    void everyPromiseHoldsWhenOrdersHaveATimeToEnterBy(int withinMs, long firstSeed) throws InterruptedException {
+        passes(
+                firstSeed,
+                lastSeed(firstSeed, 30, seed -> !Hardships.speaksKalshi(seed)),
+                "orders.enterWithinMs=" + withinMs);
+    }
+
+    /** Where a range of seeds must end in order to have so many that count. */
+    private static long lastSeed(long firstSeed, int wanted, LongPredicate counts) {
+        return LongStream.iterate(firstSeed, seed -> seed + 1)
+                .filter(counts)
+                .skip(wanted - 1L)
+                .findFirst()
+                .orElseThrow();
     }
 
     private Coverage passes(long firstSeed, long lastSeed, String... sets) throws InterruptedException {
