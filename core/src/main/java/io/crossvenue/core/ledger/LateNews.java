@@ -31,7 +31,7 @@ public final class LateNews {
 
     boolean settleByHand(CorrectionCommand.SettleByHand command, long atMicros) {
         OrderDraft draft = ledger.draft(command.settle().order(), atMicros);
-        ledger.alert(HandSettlement.apply(ledger, draft, command));
+        ledger.alert(HandSettlement.apply(ledger, draft, command), AlertKind.SETTLEMENT);
         Order order = draft.build();
         ledger.put(order);
         Child child = Objects.requireNonNull(order.child(command.settle().childId()));

@@ -52,7 +52,7 @@ public final class Ledger {
     private final StandingCancels cancels;
     private final LateNews late;
     private final Positions positions;
-    private List<Note> alerts;
+    private KeptAlerts alerts;
     private long lastNumber;
     private long version;
     private List<VersionGap> versionGaps;
@@ -114,7 +114,7 @@ public final class Ledger {
         state.quarantines().forEach(quarantine -> quarantines.put(quarantine.by(), quarantine));
         remember(state.markets());
         listingChecks = new ListingChecks(state.listingChecks());
-        alerts = state.alerts();
+        alerts = new KeptAlerts(state.alerts(), state.alertKinds());
         late = new LateNews(this, listener, Objects.requireNonNullElse(state.followUps(), FollowUps.NONE));
         lastNumber = state.lastNumber();
         version = state.version();
@@ -145,7 +145,7 @@ public final class Ledger {
                 List.of(),
                 List.of(),
                 List.copyOf(quarantines.values()),
-                alerts,
+alerts.notes(),
                 clockMicros,
                 wholeDesk,
                 staged,
@@ -162,7 +162,7 @@ public final class Ledger {
                 epochs.all(),
                 listingChecks.all(),
                 versionGaps,
-                positions.smallParts());
+                positions.smallParts(), alerts.kinds());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -262,7 +262,7 @@ public final class Ledger {
 
     /** Newest last. */
     public List<Note> alerts() {
-        return alerts;
+        return alerts.notes();
     }
 
     /** Why a venue stopped being trusted; empty if it has not. */
@@ -419,10 +419,7 @@ public final class Ledger {
 
     boolean save(OrderDraft draft) {
         put(draft.build());
-        List<Note> raised = TradeAlerts.of(draft, this, alerts);
-        if (!raised.isEmpty()) {
-            raised.forEach(this::alert);
-        }
+TradeAlerts.raise(draft, this);
         return true;
     }
 
@@ -437,7 +434,11 @@ public final class Ledger {
     }
 
     void alert(Note alert) {
-        alerts = KeptAlerts.plus(alerts, alert, rules);
+alert(alert, AlertKind.OTHER);
+    }
+
+    void alert(Note alert, AlertKind kind) {
+        alerts = alerts.plus(alert, kind, rules);
         listener.alerted(alert);
     }
 }

@@ -48,8 +48,9 @@ public record LedgerState(
         List<SessionEpoch> epochs,
         List<ListingCheck> listingChecks,
         List<VersionGap> versionGaps,
-        PositionState positions) {
+        PositionState positions, List<AlertKind> alertKinds) {
     public LedgerState {
+alertKinds = Objects.requireNonNullElse(alertKinds, List.of());
         positions = Objects.requireNonNullElse(positions, PositionState.NONE);
         versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
         listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
@@ -87,7 +88,7 @@ public record LedgerState(
                 List.of(),
                 List.of(),
                 List.of(),
-                PositionState.NONE);
+PositionState.NONE, List.of());
     }
 
     public LedgerState with(List<Order> others) {
@@ -119,6 +120,6 @@ public record LedgerState(
                 epochs,
                 listingChecks,
                 versionGaps,
-                held);
+held, alertKinds);
     }
 }

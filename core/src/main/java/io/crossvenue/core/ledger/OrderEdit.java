@@ -141,7 +141,7 @@ public sealed interface OrderEdit extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             OrderDraft draft = ledger.draft(order, atMicros);
-            ledger.alert(Interventions.settleByHand(draft, this, false));
+            ledger.alert(Interventions.settleByHand(draft, this, false), AlertKind.SETTLEMENT);
             return ledger.save(draft);
         }
     }

@@ -15,17 +15,13 @@ final class TradeAlerts {
 
     private TradeAlerts() {}
 
-    static List<Note> of(OrderDraft draft, Ledger ledger, List<Note> earlier) {
+    static void raise(OrderDraft draft, Ledger ledger) {
         Order old = draft.old;
-        if (draft.fills().size() == old.fills().size()
-                && draft.corrections().size() == old.corrections().size()) {
-            return List.of();
-        }
-        List<Note> alerts = List.of();
+        List<Note> earlier = ledger.alerts();
         for (int i = old.corrections().size(); i < draft.corrections().size(); i++) {
             Correction correction = draft.corrections().get(i);
             String whose = " (" + old.key().trader() + ", " + old.key().contract() + ")";
-            alerts = GrowingList.plus(alerts, alert(draft, correction.trade(), correction.describe() + whose));
+            ledger.alert(alert(draft, correction.trade(), correction.describe() + whose), AlertKind.CORRECTION);
         }
         for (int i = old.fills().size(); i < draft.fills().size(); i++) {
             Fill trade = draft.fills().get(i);
@@ -33,12 +29,11 @@ final class TradeAlerts {
             String how = venue == null ? "" : FeeCheck.overcharge(ledger, venue, old, trade);
             if (!how.isEmpty()) {
                 if (earlier.stream().noneMatch(alert -> toldOfOvercharge(alert, trade))) {
-                    alerts = GrowingList.plus(alerts, alert(draft, trade, trade.venue() + " " + how));
+                    ledger.alert(alert(draft, trade, trade.venue() + " " + how));
                 }
                 break;
             }
         }
-        return alerts;
     }
 
     private static boolean toldOfOvercharge(Note alert, Fill trade) {

@@ -1,0 +1,8 @@
+package io.crossvenue.core.ledger;
+
+/** An alert pushes out only older ones of its own kind. It is stored. */
+public enum AlertKind {
+    OTHER,
+    CORRECTION,
+    SETTLEMENT
+}
