@@ -13,7 +13,7 @@ public final class LabCommands implements ExtraCommands {
                 DemoCommand.class,
                 UpCommand.class,
                 RunCommand.class,
-                SimCommand.class,
+PrepareCommand.class, SimCommand.class,
                 BenchCommand.class,
                 CallsCommand.class,
                 BystanderCommand.class,

@@ -38,22 +38,7 @@ final class Loads {
     /** Returns once every trader is connected, and the standing orders are placed. */
     Loads(LocalCluster cluster) throws IOException {
         folder = cluster.folder();
-        ClusterInfo info = cluster.info();
-        YamlFile.write(
-                folder.loadConfig(),
-                new LoadConfig(
-                        folder.scenario().toString(),
-                        info.routers().stream()
-                                .map(router -> new LoadConfig.Router(
-                                        URI.create(router.http()),
-                                        new Address(URI.create(router.http()).getHost(), router.fixPort())))
-                                .toList(),
-                        folder.traderKeys().toString(),
-                        info.venues().stream()
-                                .collect(Collectors.toMap(
-                                        ClusterInfo.Venue::name, venue -> URI.create(venue.control()))),
-                        record(0).toString(),
-                        Objects.toString(cluster.authority(), null)));
+        cluster.writeLoadConfig();
         int count = processesFor(cluster.scenario());
         for (int part = 0; part < count; part++) {
             parts.add(cluster.startLoad(
@@ -115,7 +100,7 @@ final class Loads {
         return part.process().inputReader(StandardCharsets.UTF_8);
     }
 
-    private static int processesFor(Scenario scenario) {
+    static int processesFor(Scenario scenario) {
         double ordersPerSec = scenario.orders().perSec()
                 + (scenario.standing() == null ? 0 : scenario.standing().replacementsPerSec())
                 + (scenario.readers() == null ? 0 : scenario.readers().perSec() / 2);

@@ -295,6 +295,10 @@ public final class LocalCluster implements AutoCloseable {
         return new ClusterProcess(name, command, folder.log(name), piped);
     }
 
+    void writeLoadConfig() throws IOException {
+ configs().writeLoadConfig(folder);
+ }
+
     private ScenarioConfigs configs() {
         return Objects.requireNonNull(configs, "the cluster has not been started");
     }

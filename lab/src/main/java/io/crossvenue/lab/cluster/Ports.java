@@ -13,7 +13,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * Free loopback ports that stay ours while their process is down. They lie below the range that outgoing connections
  * draw from, in blocks whose first port is held as a sign to other clusters on this machine.
  */
-final class Ports implements AutoCloseable {
+final class Ports implements Addresses, AutoCloseable {
     private static final String LOOPBACK = "127.0.0.1";
     private static final int FIRST = 10_240;
     private static final int BLOCK = 64;
@@ -31,6 +31,16 @@ final class Ports implements AutoCloseable {
     Ports(Object hint) {
 
         block = Math.floorMod(hint.hashCode(), BLOCKS);
+    }
+
+    @Override
+    public Address forRouter(int id) throws IOException {
+        return take();
+    }
+
+    @Override
+    public Address forVenue(int index) throws IOException {
+        return take();
     }
 
     Address take() throws IOException {

@@ -1,5 +1,9 @@
 package io.crossvenue.lab.cluster;
 
+import java.net.URI;
+import java.util.stream.Collectors;
+import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
@@ -34,7 +38,7 @@ record ScenarioConfigs(
         List<String> keys,
         ClusterInit.Result created) {
     /** Creates the cluster, unless the folder holds one. The ports are always chosen afresh.  */
-    static ScenarioConfigs write(Scenario scenario, ClusterFolder folder, Ports ports, long pricesStartMicros)
+    static ScenarioConfigs write(Scenario scenario, ClusterFolder folder, Addresses ports, long pricesStartMicros)
             throws IOException {
         boolean resumed = Files.exists(folder.created());
         if (resumed) {
@@ -54,11 +58,11 @@ record ScenarioConfigs(
             // Sorted, since Map.of would write the keys in another order at each run.
             routers.add(new TreeMap<>(Map.of(
                     "http",
-                    ports.take(),
+                    ports.forRouter(id),
                     "fix",
-                    ports.take(),
+                    ports.forRouter(id),
                     "peer",
-                    ports.take(),
+                    ports.forRouter(id),
                     "dataDir",
                     folder.dataDir(id),
                     "added",
@@ -70,7 +74,7 @@ record ScenarioConfigs(
         List<VenueConfig> venues = new ArrayList<>();
         for (String name : scenario.venueNames()) {
             VenueConfig venue = scenario.venueConfig(
-                    name, pricesStartMicros, ports.take(), ports.take(), ports.take(), folder.venueRecord(name));
+                    name, pricesStartMicros, ports.forVenue(venues.size()), ports.forVenue(venues.size()), ports.forVenue(venues.size()), folder.venueRecord(name));
             YamlFile.write(venueFile(folder, name), venue);
             venues.add(venue);
         }
@@ -87,6 +91,20 @@ record ScenarioConfigs(
                 venues,
                 keys,
                 JsonCalls.JSON.readValue(folder.created().toFile(), ClusterInit.Result.class));
+    }
+
+    void writeLoadConfig(ClusterFolder folder) throws IOException {
+        YamlFile.write(
+                folder.loadConfig(),
+                new LoadConfig(
+                        folder.scenario().toString(),
+                        IntStream.range(0, routers.routers().size())
+                                .mapToObj(id -> new LoadConfig.Router(URI.create(routers.httpUrl(id)), routers.routers().get(id).fix()))
+                                .toList(),
+                        folder.traderKeys().toString(),
+                        venues.stream().collect(Collectors.toMap(VenueConfig::name, venue -> URI.create("http://" + venue.control()))),
+                        folder.root().resolve(Audit.CLIENT_RECORD).toString(),
+                        routers.usesTls() ? routers.credentials().authority().toString() : null));
     }
 
     static Path venueFile(ClusterFolder folder, String name) {
