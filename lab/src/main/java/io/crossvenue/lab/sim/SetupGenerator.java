@@ -59,6 +59,10 @@ public final class SetupGenerator {
             if (new SplittableRandom(seed ^ "zones".hashCode()).nextInt(3) == 0) {
                 sets.add("cluster.zones=3");
             }
+            // Each router needs a feed and each shard a session, so a dead router's connection takes the last place.
+            if (new SplittableRandom(seed ^ "sessions".hashCode()).nextInt(8) == 0) {
+                base.venueNames().forEach(name -> sets.add("venues." + name + ".sessions=" + cluster[0]));
+            }
         }
         Faults raised = Faults.NONE;
         for (Fault fault : Fault.OF_MESSAGES) {
