@@ -43,3 +43,18 @@ With N shards, the first orders of a contract now try again N times in a round, 
 ## Redials at a venue that has too few sessions
 The first try slowed the redials after any 10 s of failed logons. Two tests rightly failed: trading then resumed seconds late after a venue's outage.
 A shard now slows down only while another shard is logged on there, which shows that the venue is up.
+Any run of failed logons raises an alert after 10 s, with the venue's reason. A wrong password used to show only in the routers' logs.
+
+## A power cut at such a venue
+After a power cut every shard needs each venue's list, and a venue lists only a session's own children. The shard that was left out never got its list, so the whole desk stayed shut.
+
+| Option | Verdict |
+|---|---|
+| Excuse a shard whose log shows no logon there | The log may be an old one, which is what the list is meant to find out. |
+| Let a shard that has its list log out for 6 s | Chosen (`SessionTurns`). Those with no child there go first. |
+
+At first the sessions then stayed with whoever had them last. With six shards and three sessions, a shard with resting children was left out, and could not cancel them.
+Two ways to hand them back at the moment of reopening failed too, since a shard that cannot log on keeps changing its leader, which forgets what it owes.
+So the rule now holds all the time. A shard says what it needs a session for, and one with less need gives way, unless it has sent a child there in its term.
+That exception keeps a trading shard from giving up a session that it could not get back, as while a password is being changed.
+A shard can therefore still be left out with children at the venue, if the others have begun to trade. Only more sessions mend that, as the alert says.

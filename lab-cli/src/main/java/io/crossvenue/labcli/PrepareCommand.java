@@ -17,7 +17,9 @@ import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @SuppressWarnings("NullAway.Init")
-@Command(name = "prepare", description = "Write a scenario's files for separate machines, and say what to start on each.")
+@Command(
+        name = "prepare",
+        description = "Write a scenario's files for separate machines, and say what to start on each.")
 final class PrepareCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
@@ -25,16 +27,28 @@ final class PrepareCommand implements Callable<Integer> {
     @Parameters(paramLabel = "F", description = "The scenario, in YAML or JSON.")
     Path file;
 
-    @Option(names = "--out", required = true, paramLabel = "D", description = "A new folder, to copy to the same path on every machine.")
+    @Option(
+            names = "--out",
+            required = true,
+            paramLabel = "D",
+            description = "A new folder, to copy to the same path on every machine.")
     Path dir;
 
     @Option(names = "--routers", required = true, split = ",", paramLabel = "HOST", description = "Each router's host.")
     List<String> routerHosts;
 
-    @Option(names = "--venues", required = true, split = ",", paramLabel = "HOST", description = "The hosts over which the venues are dealt out.")
+    @Option(
+            names = "--venues",
+            required = true,
+            split = ",",
+            paramLabel = "HOST",
+            description = "The hosts over which the venues are dealt out.")
     List<String> venueHosts;
 
-    @Option(names = "--first-port", paramLabel = "N", description = "Each process gets three ports, counted from here. Default: 8100.")
+    @Option(
+            names = "--first-port",
+            paramLabel = "N",
+            description = "Each process gets three ports, counted from here. Default: 8100.")
     int firstPort = 8100;
 
     @Mixin
@@ -47,7 +61,8 @@ final class PrepareCommand implements Callable<Integer> {
         Scenario scenario = ScenarioFile.read(file, sets);
         List<SpreadCluster.Start> starts = new SpreadCluster(scenario, routerHosts, venueHosts, firstPort).writeTo(dir);
         PrintWriter out = spec.commandLine().getOut();
-        out.println("Copy " + dir.toAbsolutePath().normalize() + " to the same path on every machine, and start these in order:");
+        out.println("Copy " + dir.toAbsolutePath().normalize()
+                + " to the same path on every machine, and start these in order:");
         starts.forEach(start -> out.println("  " + start.host() + ": crossvenue " + start.arguments()));
         return 0;
     }

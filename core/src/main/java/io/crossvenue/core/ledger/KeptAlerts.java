@@ -4,7 +4,6 @@ import io.crossvenue.core.order.Note;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * A shard's alerts, oldest first: the last hundred of each kind, so that a noisy venue cannot hide a bust or a settlement.

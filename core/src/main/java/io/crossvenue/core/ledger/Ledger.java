@@ -145,7 +145,7 @@ public final class Ledger {
                 List.of(),
                 List.of(),
                 List.copyOf(quarantines.values()),
-alerts.notes(),
+                alerts.notes(),
                 clockMicros,
                 wholeDesk,
                 staged,
@@ -162,7 +162,8 @@ alerts.notes(),
                 epochs.all(),
                 listingChecks.all(),
                 versionGaps,
-                positions.smallParts(), alerts.kinds());
+                positions.smallParts(),
+                alerts.kinds());
     }
 
     /** Quick, because it shares the orders and copies only arrays of numbers. */
@@ -419,7 +420,7 @@ alerts.notes(),
 
     boolean save(OrderDraft draft) {
         put(draft.build());
-TradeAlerts.raise(draft, this);
+        TradeAlerts.raise(draft, this);
         return true;
     }
 
@@ -434,7 +435,7 @@ TradeAlerts.raise(draft, this);
     }
 
     void alert(Note alert) {
-alert(alert, AlertKind.OTHER);
+        alert(alert, AlertKind.OTHER);
     }
 
     void alert(Note alert, AlertKind kind) {

@@ -48,9 +48,10 @@ public record LedgerState(
         List<SessionEpoch> epochs,
         List<ListingCheck> listingChecks,
         List<VersionGap> versionGaps,
-        PositionState positions, List<AlertKind> alertKinds) {
+        PositionState positions,
+        List<AlertKind> alertKinds) {
     public LedgerState {
-alertKinds = Objects.requireNonNullElse(alertKinds, List.of());
+        alertKinds = Objects.requireNonNullElse(alertKinds, List.of());
         positions = Objects.requireNonNullElse(positions, PositionState.NONE);
         versionGaps = Objects.requireNonNullElse(versionGaps, List.of());
         listingChecks = Objects.requireNonNullElse(listingChecks, List.of());
@@ -88,7 +89,8 @@ alertKinds = Objects.requireNonNullElse(alertKinds, List.of());
                 List.of(),
                 List.of(),
                 List.of(),
-PositionState.NONE, List.of());
+                PositionState.NONE,
+                List.of());
     }
 
     public LedgerState with(List<Order> others) {
@@ -120,6 +122,7 @@ PositionState.NONE, List.of());
                 epochs,
                 listingChecks,
                 versionGaps,
-held, alertKinds);
+                held,
+                alertKinds);
     }
 }

@@ -3,7 +3,6 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import java.util.List;

@@ -1,17 +1,13 @@
 package io.crossvenue.core.ledger;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.core.order.Correction;
-import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.LiquidityFlag;
 import io.crossvenue.core.order.Note;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class KeptAlertsTest {
     private static final Note PRECIOUS = new Note(0, "operator", "by phone");
@@ -30,14 +26,17 @@ class KeptAlertsTest {
 
     @Test
     void anOlderLogReplaysToTheLastHundredOfAll() {
-        assertThat(after(AlertKind.SETTLEMENT, AlertKind.OTHER, LedgerRules.FROM_0_4)).isEqualTo(NOISE.subList(50, 150));
+        assertThat(after(AlertKind.SETTLEMENT, AlertKind.OTHER, LedgerRules.FROM_0_4))
+                .isEqualTo(NOISE.subList(50, 150));
     }
 
     @Test
     void thoseOfAnOlderSnapshotCountAsOthers() {
         KeptAlerts old = new KeptAlerts(NOISE.subList(0, 100), List.of());
 
-        assertThat(old.plus(NOISE.get(100), AlertKind.OTHER, LedgerRules.CURRENT).notes()).isEqualTo(NOISE.subList(1, 101));
+        assertThat(old.plus(NOISE.get(100), AlertKind.OTHER, LedgerRules.CURRENT)
+                        .notes())
+                .isEqualTo(NOISE.subList(1, 101));
     }
 
     private static List<Note> after(AlertKind precious, AlertKind noise, LedgerRules rules) {

@@ -1,25 +1,19 @@
 package io.crossvenue.lab.cluster;
 
-import io.crossvenue.config.YamlFile;
 import io.crossvenue.lab.audit.Audit;
-import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.platform.Address;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 
 /**
  * The load processes of a run. Each prints a line once its traders are connected, reads the time at which to start, and

@@ -296,8 +296,8 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void writeLoadConfig() throws IOException {
- configs().writeLoadConfig(folder);
- }
+        configs().writeLoadConfig(folder);
+    }
 
     private ScenarioConfigs configs() {
         return Objects.requireNonNull(configs, "the cluster has not been started");

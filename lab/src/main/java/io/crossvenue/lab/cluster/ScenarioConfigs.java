@@ -1,13 +1,11 @@
 package io.crossvenue.lab.cluster;
 
-import java.net.URI;
-import java.util.stream.Collectors;
-import io.crossvenue.lab.audit.Audit;
-import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.Keys;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.config.YamlFile;
+import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.load.LoadConfig;
 import io.crossvenue.lab.load.TraderKeys;
 import io.crossvenue.lab.scenario.PublishedTerms;
 import io.crossvenue.lab.scenario.Scenario;
@@ -16,6 +14,7 @@ import io.crossvenue.venue.config.VenueConfig;
 import io.crossvenue.venue.config.VenueSettings;
 import io.crossvenue.venue.kalshi.DeskKey;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -74,7 +74,12 @@ record ScenarioConfigs(
         List<VenueConfig> venues = new ArrayList<>();
         for (String name : scenario.venueNames()) {
             VenueConfig venue = scenario.venueConfig(
-                    name, pricesStartMicros, ports.forVenue(venues.size()), ports.forVenue(venues.size()), ports.forVenue(venues.size()), folder.venueRecord(name));
+                    name,
+                    pricesStartMicros,
+                    ports.forVenue(venues.size()),
+                    ports.forVenue(venues.size()),
+                    ports.forVenue(venues.size()),
+                    folder.venueRecord(name));
             YamlFile.write(venueFile(folder, name), venue);
             venues.add(venue);
         }
@@ -99,10 +104,14 @@ record ScenarioConfigs(
                 new LoadConfig(
                         folder.scenario().toString(),
                         IntStream.range(0, routers.routers().size())
-                                .mapToObj(id -> new LoadConfig.Router(URI.create(routers.httpUrl(id)), routers.routers().get(id).fix()))
+                                .mapToObj(id -> new LoadConfig.Router(
+                                        URI.create(routers.httpUrl(id)),
+                                        routers.routers().get(id).fix()))
                                 .toList(),
                         folder.traderKeys().toString(),
-                        venues.stream().collect(Collectors.toMap(VenueConfig::name, venue -> URI.create("http://" + venue.control()))),
+                        venues.stream()
+                                .collect(Collectors.toMap(
+                                        VenueConfig::name, venue -> URI.create("http://" + venue.control()))),
                         folder.root().resolve(Audit.CLIENT_RECORD).toString(),
                         routers.usesTls() ? routers.credentials().authority().toString() : null));
     }

@@ -25,7 +25,8 @@ public final class SpreadCluster implements Addresses {
     /** There is a host for each router. The venues are dealt out over theirs. */
     public SpreadCluster(Scenario scenario, List<String> routerHosts, List<String> venueHosts, int firstPort) {
         int routers = scenario.cluster().routers();
-        int firstPortMax = PORT_MAX + 1 - PORTS_PER_PROCESS * (routers + scenario.venues().size());
+        int firstPortMax =
+                PORT_MAX + 1 - PORTS_PER_PROCESS * (routers + scenario.venues().size());
         if (routerHosts.size() != routers) {
             throw new IllegalArgumentException("the scenario has " + routers + " routers, and " + routerHosts.size()
                     + " hosts were named for them. Name one for each, or change cluster.routers");
@@ -57,7 +58,9 @@ public final class SpreadCluster implements Addresses {
 
     private List<Start> starts(ClusterFolder folder, ScenarioConfigs written) {
         List<Start> starts = new ArrayList<>();
-        written.venues().forEach(venue -> starts.add(new Start(venue.fix().host(), "venue --config " + ScenarioConfigs.venueFile(folder, venue.name()))));
+        written.venues()
+                .forEach(venue -> starts.add(new Start(
+                        venue.fix().host(), "venue --config " + ScenarioConfigs.venueFile(folder, venue.name()))));
         for (int id = 0; id < routerHosts.size(); id++) {
             starts.add(new Start(routerHosts.get(id), "router --config " + written.routersFile() + " --id " + id));
         }

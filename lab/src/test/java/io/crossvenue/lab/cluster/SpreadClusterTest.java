@@ -19,7 +19,8 @@ class SpreadClusterTest {
     private static final List<String> ROUTERS = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
     private static final List<String> VENUES = List.of("127.0.0.5", "127.0.0.6");
 
-    private final Scenario scenario = ScenarioFile.read(Path.of("../scenarios/small.yaml"), List.of("cluster.tls=true"));
+    private final Scenario scenario =
+            ScenarioFile.read(Path.of("../scenarios/small.yaml"), List.of("cluster.tls=true"));
 
     @TempDir
     Path temp;
@@ -30,7 +31,10 @@ class SpreadClusterTest {
 
         List<SpreadCluster.Start> starts = new SpreadCluster(scenario, ROUTERS, VENUES, 8100).writeTo(root);
 
-        assertThat(starts).extracting(SpreadCluster.Start::host).containsAll(ROUTERS).containsAll(VENUES);
+        assertThat(starts)
+                .extracting(SpreadCluster.Start::host)
+                .containsAll(ROUTERS)
+                .containsAll(VENUES);
         RouterConfig routers = RouterConfig.read(root.resolve("config/routers.yaml"));
         assertThat(routers.routers()).extracting(router -> router.peer().host()).isEqualTo(ROUTERS);
         LoadConfig load = YamlFile.read(root.resolve("config/load.yaml"), LoadConfig.class);
@@ -43,10 +47,15 @@ class SpreadClusterTest {
     void badInputChangesNothing() throws IOException {
         Path own = Files.createFile(temp.resolve("own"));
 
-        assertThatThrownBy(() -> new SpreadCluster(scenario, VENUES, VENUES, 8100)).hasMessageContaining("3 routers, and 2 hosts");
-        assertThatThrownBy(() -> new SpreadCluster(scenario, ROUTERS, VENUES, 65_530)).hasMessageContaining("first port");
-        assertThatThrownBy(() -> new SpreadCluster(scenario, ROUTERS, VENUES, 8100).writeTo(temp)).hasMessageContaining("choose a new folder");
-        assertThatThrownBy(() -> new SpreadCluster(scenario, List.of("0.0.0.0", "0.0.0.0", "0.0.0.0"), VENUES, 8100).writeTo(temp.resolve("desk"))).hasMessageContaining("can dial");
+        assertThatThrownBy(() -> new SpreadCluster(scenario, VENUES, VENUES, 8100))
+                .hasMessageContaining("3 routers, and 2 hosts");
+        assertThatThrownBy(() -> new SpreadCluster(scenario, ROUTERS, VENUES, 65_530))
+                .hasMessageContaining("first port");
+        assertThatThrownBy(() -> new SpreadCluster(scenario, ROUTERS, VENUES, 8100).writeTo(temp))
+                .hasMessageContaining("choose a new folder");
+        assertThatThrownBy(() -> new SpreadCluster(scenario, List.of("0.0.0.0", "0.0.0.0", "0.0.0.0"), VENUES, 8100)
+                        .writeTo(temp.resolve("desk")))
+                .hasMessageContaining("can dial");
         assertThat(temp.toFile().listFiles()).containsExactly(own.toFile());
     }
 }

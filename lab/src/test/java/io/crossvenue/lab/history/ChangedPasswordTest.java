@@ -14,6 +14,19 @@ class ChangedPasswordTest {
     private final Routers routers = Routers.trading(1);
 
     @Test
+    void routersThatLackItRaiseAnAlertWithTheVenuesReason() {
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofPassword("new"), null));
+        Routers.Node leader = routers.leader();
+        leader.host.kill();
+        leader.start();
+        routers.runFor(40_000);
+
+        assertThat(routers.ask(front -> front.health(0)).alerts())
+                .anySatisfy(alert -> assertThat(alert.text()).contains("alder takes no logon", "wrong password"))
+                .hasSizeLessThanOrEqualTo(routers.nodes.size());
+    }
+
+    @Test
     void routersThatAreGivenItOneAtATimeGoOnTrading() {
         routers.play(new VenueEvent.SetSettings(SettingsChange.ofPassword("new"), null));
         Routers.Node leader = routers.leader();

@@ -46,7 +46,7 @@ public final class LimitExchange {
         leaders.remove(shard, leader);
     }
 
-    void ask(LimitMessage.Wanted wanted) {
+    void ask(LimitMessage wanted) {
         deliver(wanted, answer -> deliver(answer, none -> {}));
         loop.execute(() -> {
             byte[] frame = Codec.encode(wanted);

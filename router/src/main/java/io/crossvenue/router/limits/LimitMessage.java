@@ -11,6 +11,9 @@ public sealed interface LimitMessage {
     /** A request, which is dated by the asker's clock. */
     record Wanted(int from, List<Integer> to, long askedNs, Map<String, Double> levels) implements LimitMessage {}
 
-    /** The answer, which is sent even if nothing could be spared. */
+    /** The venues at which the sender needs a session, and has none. It gets no answer. */
+    record ShutOut(List<Integer> to, Map<String, SessionTurns.SessionNeed> needs) implements LimitMessage {}
+
+    /** The answer to a request, which is sent even if nothing could be spared. */
     record Spared(int from, List<Integer> to, long askedNs, Map<String, Double> messages) implements LimitMessage {}
 }

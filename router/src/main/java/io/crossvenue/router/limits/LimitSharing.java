@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class LimitSharing {
     private static final long ASK_EVERY_NS = 10 * Time.MILLIS;
+    private static final long SESSIONS_EVERY_NS = 250 * Time.MILLIS;
 
     /** A shard with more than this left asks for nothing, so a desk that is far from its limits sends nothing. */
     private static final double ASK_BELOW = 0.8;
@@ -34,6 +36,7 @@ public final class LimitSharing {
     private final Executor term;
     private final int shard;
     private final int shards;
+    private final Map<String, SessionTurns> sessions = new TreeMap<>();
     private final List<Gateway> gateways = new ArrayList<>();
 
     /** By shard, when it was asked, until it answers. Asking again sooner would have it give twice for one need. */
@@ -51,10 +54,12 @@ public final class LimitSharing {
         lastAsked = shard;
     }
 
-    public void add(Gateway gateway) {
+    public void add(Gateway gateway, SessionTurns turns) {
+        sessions.put(gateway.terms().name(), turns);
         gateways.add(gateway);
         if (gateways.size() == 1 && shards > 1) {
             exchange.join(shard, this);
+            time.after(SESSIONS_EVERY_NS, this::askForSessions);
             time.after(ASK_EVERY_NS, this::ask);
         }
     }
@@ -70,8 +75,27 @@ public final class LimitSharing {
                 reply.accept(spare(wanted));
             } else if (message instanceof LimitMessage.Spared spared) {
                 take(spared);
+            } else if (message instanceof LimitMessage.ShutOut shutOut) {
+                shutOut.needs()
+                        .forEach((venue, need) ->
+                                Optional.ofNullable(sessions.get(venue)).ifPresent(turns -> turns.heard(need)));
             }
         });
+    }
+
+    private void askForSessions() {
+        time.after(SESSIONS_EVERY_NS, this::askForSessions);
+        Map<String, SessionTurns.SessionNeed> needs = new TreeMap<>();
+        sessions.forEach((venue, turns) -> needs.put(venue, turns.unmet()));
+        needs.values().removeIf(need -> need == SessionTurns.SessionNeed.NONE);
+        if (!needs.isEmpty()) {
+            exchange.ask(new LimitMessage.ShutOut(
+                    IntStream.range(0, shards)
+                            .filter(other -> other != shard)
+                            .boxed()
+                            .toList(),
+                    needs));
+        }
     }
 
     private void ask() {

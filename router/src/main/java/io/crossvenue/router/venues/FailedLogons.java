@@ -1,18 +1,26 @@
 package io.crossvenue.router.venues;
 
 import io.crossvenue.core.Time;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run of logons that a venue has not taken. If it serves another shard meanwhile, it is not down, and the account has
- * probably run out of sessions. That raises an alert, and the venue is then dialled only every few seconds.
+ * A run of logons that a venue has not taken, which raises an alert with the venue's reason. If it serves another shard
+ * meanwhile, the account has probably run out of sessions, and the venue is then dialled only every few seconds.
  */
 public final class FailedLogons {
     /** Longer than a failover, or a venue's wait for an old leader's connection to time out. */
     private static final long JUDGED_AFTER_NS = 5_000 * Time.MILLIS;
 
-    private static final long WAIT_NS = 4_000 * Time.MILLIS;
+    static final long WAIT_NS = 4_000 * Time.MILLIS;
+
+    /** By then, a lack of sessions has had its own alert. */
+    private static final long TOLD_AFTER_NS = 10_000 * Time.MILLIS;
+
+    /** A venue that was down may come back and refuse the password, which is news. */
+    private static final int REASONS_TOLD_MAX = 3;
 
     private final Time time;
     private final OtherShards others;
@@ -28,6 +36,8 @@ public final class FailedLogons {
     }
 
     private static final class Run {
+        final Set<String> reasonsTold = new HashSet<>();
+        long beganNs;
         long askAtNs;
         long othersSeenNs;
         boolean othersSeen;
@@ -45,6 +55,7 @@ public final class FailedLogons {
     long add(String why, long dialledNs) {
         if (run == null) {
             run = new Run();
+            run.beganNs = time.nowNs();
             run.askAtNs = time.nowNs() + JUDGED_AFTER_NS;
         }
         Run now = run;
@@ -59,8 +70,15 @@ public final class FailedLogons {
         }
         if (turnedAway && !now.alerted) {
             now.alerted = true;
+            now.reasonsTold.add(why);
             alert.accept("serves other shards but takes no logon of this one (" + why
                     + "), so its orders cannot trade there. Each shard needs a session: ask the venue for more");
+        } else if (time.nowNs() - now.beganNs >= TOLD_AFTER_NS
+                && now.reasonsTold.size() < REASONS_TOLD_MAX
+                && now.reasonsTold.add(why)) {
+            alert.accept(
+                    "takes no logon of this shard (" + why
+                            + "), so its orders cannot trade there. If the venue is up, check its address and the desk's password");
         }
         return turnedAway ? WAIT_NS : 0;
     }

@@ -36,6 +36,7 @@ public final class VenueSession {
     private final FailedLogons failures;
     private Logon current;
     private long redialNs;
+    private long awayUntilNs;
     private long afterBriefSessionNs;
     private boolean closed;
 
@@ -51,6 +52,7 @@ public final class VenueSession {
         this.time = time;
         this.gateway = gateway;
         this.pace = pace;
+        awayUntilNs = time.nowNs();
         redialNs = pace.redialLeast().toNanos();
         afterBriefSessionNs = redialNs;
         this.dial = dial;
@@ -72,6 +74,34 @@ public final class VenueSession {
     public void logOut(String why) {
         closed = true;
         current.session.logOut(why);
+    }
+
+    /** Keeps off the venue for long enough that another shard, which it has been turning away, can take the session. */
+    public void lend() {
+        awayUntilNs = time.nowNs() + FailedLogons.WAIT_NS * 3 / 2;
+        if (current.live()) {
+            LOG.warn(
+                    "Leaving {} for a moment, so that another shard can log on",
+                    gateway.terms().name());
+            current.ended = true;
+            current.session.logOut("making room for another shard");
+            if (gateway.loggedOn()) {
+                gateway.disconnected();
+            }
+            logOnAfter(0);
+        }
+    }
+
+    private void logOnAfter(long delayNs) {
+        time.after(delayNs, () -> {
+            long awayNs = awayUntilNs - time.nowNs();
+            if (awayNs > 0) {
+                logOnAfter(awayNs);
+            } else {
+                // A leader that has been replaced would only throw its successor off the session.
+                ifStillLeading.accept(() -> current = new Logon());
+            }
+        });
     }
 
     /** It ignores whatever an adapter says after its own close or ours. */
@@ -180,8 +210,7 @@ public final class VenueSession {
                 }
                 delayNs = Math.max(delayNs, failures.add(why, dialledNs));
             }
-            // A leader that has been replaced would only throw its successor off the session.
-            time.after(delayNs, () -> ifStillLeading.accept(() -> current = new Logon()));
+            logOnAfter(delayNs);
             redialNs = pace.nextRedialNs(redialNs);
         }
 

@@ -19,6 +19,7 @@ import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.clock.MajorityClock;
 import io.crossvenue.router.limits.LimitSharing;
+import io.crossvenue.router.limits.SessionTurns;
 import io.crossvenue.router.venues.ReportBacklog;
 import io.crossvenue.router.venues.VenueSession;
 import java.util.ArrayDeque;
@@ -125,18 +126,20 @@ public final class LeaderTerm implements LeaderListener, Time {
                                     + ". Correct the file: only a new cluster can take another name");
                 }
 
-                limits.add(leader.gateway(name));
-                sessions.put(
-                        name,
-                        new VenueSession(
-                                context.host(),
-                                this,
-                                leader.gateway(name),
-                                venue.adapter().pace(),
-                                context.dialer(loop, shard, venue, terms.logonName(), reports),
-                                this::whenConfirmed,
-                                task -> ifOthersLoggedOn(name, task),
-                                text -> alert(name, text)));
+                VenueSession session = new VenueSession(
+                        context.host(),
+                        this,
+                        leader.gateway(name),
+                        venue.adapter().pace(),
+                        context.dialer(loop, shard, venue, terms.logonName(), reports),
+                        this::whenConfirmed,
+                        task -> ifOthersLoggedOn(name, task),
+                        text -> alert(name, text));
+                sessions.put(name, session);
+                BooleanSupplier awaitsList =
+                        () -> leader.ahead().history().restart().awaited().contains(name);
+                limits.add(
+                        leader.gateway(name), new SessionTurns(this, leader.gateway(name), awaitsList, session::lend));
             }
         }
     }

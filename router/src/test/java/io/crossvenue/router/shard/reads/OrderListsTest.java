@@ -59,7 +59,8 @@ class OrderListsTest implements OrderLists.Stored {
                 List.of(),
                 List.of(),
                 List.of(),
-                PositionState.NONE, List.of());
+                PositionState.NONE,
+                List.of());
         Ledger ledger = new Ledger(new OrderIds("K7Q2M9XA", 0), state, order -> {});
         lists = new OrderLists(host, new CommittedLedger(() -> ledger), new StreamFollowers(), this, () -> 0);
     }
