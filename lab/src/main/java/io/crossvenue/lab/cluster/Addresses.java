@@ -7,6 +7,6 @@ import java.io.IOException;
 interface Addresses {
     Address forRouter(int id) throws IOException;
 
-    /** @param index the venue's place in the scenario, from 0 */
+    /** The index is the venue's place in the scenario, from 0 */
     Address forVenue(int index) throws IOException;
 }
