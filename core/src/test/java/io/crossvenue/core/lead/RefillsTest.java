@@ -21,13 +21,47 @@ class RefillsTest {
     @ParameterizedTest
     @CsvSource({
         "100, 30000, 5200, 1",
-        "1250, 30000, 5200, 113",
-        "5000, 6000, 5200, 18",
-        "5000, 6000, 5500, 72",
-        "50000, 300000, 5200, 450"
+        "1250, 30000, 5200, 125",
+        "5000, 6000, 5200, 20",
+        "5000, 6000, 5500, 80",
+        "5000, 30000, 5200, 2000",
+        "50000, 300000, 5200, 4500"
     })
     void itWaitsLongerTheMoreItCanWin(long shown, long size, int limit, long millis) {
         assertThat(lifeMillis(sweep(shown, size, limit))).isEqualTo(millis);
+    }
+
+    @Test
+    void itGoesOnForLongerWhileSizeComesBack() {
+        long order = sweep(1_250, 30_000, 5_200);
+        shard.waitMillis(95);
+        shard.a.asks(5_000, 1_250);
+        shard.waitMillis(5);
+        shard.a.asks(5_000, 0);
+        fillsAndTheFeedShowsIt();
+
+        assertThat(lifeMillis(order)).isEqualTo(400);
+    }
+
+    @Test
+    void aDeskOfSmallOrdersWaitsForASmallerWin() {
+        for (int i = 0; i < 900; i++) {
+            lifeMillis(sweep(10, 10, 5_200));
+        }
+
+        assertThat(lifeMillis(sweep(125, 3_000, 5_200))).isBetween(90L, 125L);
+    }
+
+    @Test
+    void farVenuesLengthenTheWait() {
+        for (int i = 0; i < 20; i++) {
+            shard.a.asks(5_000, 833);
+            shard.submit(terms(Side.BUY, 833, 5_200, TimeInForce.IOC));
+            shard.waitMillis(200);
+            fillsAndTheFeedShowsIt();
+        }
+
+        assertThat(lifeMillis(sweep(1_250, 30_000, 5_200))).isBetween(370L, 380L);
     }
 
     @Test
@@ -40,9 +74,9 @@ class RefillsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"100, 10, 3", "500, 10, 2", "500, 30000, 3"})
+    @CsvSource({"100, 10, 3", "600, 10, 2", "600, 30000, 3"})
     void onceItsTimeIsUpItGoesBackOnlyForEnoughToCompleteIt(long millis, long refill, int children) {
-        sweep(5_000, 30_000, 5_200);
+        sweep(2_500, 30_000, 5_200);
         shard.a.asks(5_000, 10);
         shard.waitMillis(millis);
         assertThat(shard.a.orders).hasSize(2);
@@ -58,7 +92,7 @@ class RefillsTest {
         shard.change(new DeskChange.PutTraders(
                 List.of(shard.ledger.desk().trader("T").withPayForSpeed(300))));
 
-        assertThat(lifeMillis(sweep(5_000, 6_000, 5_500))).isEqualTo(18);
+        assertThat(lifeMillis(sweep(5_000, 6_000, 5_500))).isEqualTo(20);
         assertThat(lifeMillis(sweep(50_000, 300_000, 5_200))).isZero();
     }
 

@@ -15,7 +15,7 @@ import io.crossvenue.core.order.Terms;
  */
 record OrderTime(long leftNs, long waitNs, long keptNs, long sendForNs) {
     /** An immediate order stops sending after this long, unless its trader gave another time. */
-    private static final long WORK_FOR_NS = 5_000 * Time.MILLIS;
+    static final long WORK_FOR_NS = 5_000 * Time.MILLIS;
 
     /** An immediate order keeps this much of its time, and a standing one the next. Neither keeps more than half. */
     private static final long LAST_ROUNDS_NS = 500 * Time.MILLIS;

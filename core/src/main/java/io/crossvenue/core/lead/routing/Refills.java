@@ -17,13 +17,27 @@ import java.util.Set;
 
 /**
  * Says how long an immediate order that has emptied the books goes on for size that comes back. Such size was never on
- * offer to it, so the time follows what it can expect to win, by how quickly size has come back for earlier orders.
+ * offer to it, so the time follows what it can expect to win. Earlier orders show how quickly size comes back, and what
+ * counts as a large win on this desk.
  */
 final class Refills {
-    private static final long WAIT_MAX_NS = 450 * Time.MILLIS;
+    /** An order is judged by what it can win in this time, which is a tenth of the time that it has. */
+    private static final long HORIZON_NS = OrderTime.WORK_FOR_NS / 10;
 
-    /** An order that can win this much waits for the longest time. Half as much is worth a quarter of it. */
-    private static final double WORTH_MOST_MICROS = 150e6;
+    /** An order that can win as much as so many usual orders waits for the horizon. Twice as much is worth four times as long. */
+    private static final int ORDERS_PER_HORIZON = 6;
+
+    /** Where venues are so far that so many trips take longer than the horizon, every wait is longer in proportion. */
+    private static final int TRIPS_PER_HORIZON = 10;
+
+    /** A new leader assumes this worth of a usual order, with the weight of so many orders. */
+    private static final double WORTH_GUESS_MICROS = 25e6;
+
+    private static final int GUESS_ORDERS = 100;
+    private static final int ORDERS_REMEMBERED = 5_000;
+
+    /** However large the desk's orders are, a win of a few times this much is always worth a wait. */
+    private static final double WORTH_MAX_MICROS = 200e6;
 
     /** What a contract is worth to its trader, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 10_000;
@@ -37,8 +51,13 @@ final class Refills {
     private final Proposals proposals;
     private final Liquidity liquidity;
 
-    /** How many times taken size has come back, for each longest wait. A new leader assumes twice. */
+    /** How many times taken size has come back within the horizon. A new leader assumes twice. */
     private double returns = 2;
+
+    /** The mean worth of what the last immediate orders filled. */
+    private double usualWorthMicros = WORTH_GUESS_MICROS;
+
+    private int ordersSeen = GUESS_ORDERS;
 
     Refills(Proposals proposals, Liquidity liquidity) {
         this.proposals = proposals;
@@ -56,16 +75,25 @@ final class Refills {
             boolean contested = liquidity.books(order).stream()
                     .anyMatch(
                             book -> liquidity.own(book).takingSize(order.terms().yesSide()) > 0);
-            return contested ? Math.min(WAIT_MAX_NS, fewTripsNs(order)) : 0;
+            return contested ? Math.min(HORIZON_NS, fewTripsNs(order)) : 0;
         }
-        Terms terms = order.terms();
-        long depth = depth(order);
-        long winnable = Math.min(terms.size() - depth, (long) (returns * (double) depth));
-        long savedEach = terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT - order.averageNetMicros());
+        // What has come back counts too, so an order goes on for longer where it is being served.
+        long winnable = Math.min(order.terms().size() - depth(order), (long) (returns * (double) order.filled()));
         long waitCostsEach = PayForSpeed.price(proposals, taker) * Dollars.MICROS_PER_PRICE_UNIT;
-        long worthMicros = Sizes.totalMicros(Math.max(0, savedEach + FILL_EACH_MICROS - waitCostsEach), winnable);
-        double share = Math.min(1, (double) worthMicros / WORTH_MOST_MICROS);
-        return (long) (share * share * WAIT_MAX_NS);
+        long worthMicros = Sizes.totalMicros(Math.max(0, worthEachMicros(order) - waitCostsEach), winnable);
+        double share = (double) worthMicros / (ORDERS_PER_HORIZON * Math.min(WORTH_MAX_MICROS, usualWorthMicros));
+        long mostNs = taker.work().ageNs(taker.nowNs()) + taker.time().waitNs();
+        return Math.min(mostNs, (long)
+                (share * share * (double) Math.max(HORIZON_NS, TRIPS_PER_HORIZON * fewTripsNs(order))));
+    }
+
+    private static long worthEachMicros(Order order) {
+        Terms terms = order.terms();
+        // A child's end can come before its fills, and so before their prices.
+        long savedEach = order.fills().isEmpty()
+                ? 0
+                : terms.side().cost(terms.limit() * Dollars.MICROS_PER_PRICE_UNIT - order.averageNetMicros());
+        return FILL_EACH_MICROS + Math.max(0, savedEach);
     }
 
     /** The slowest venue's round trip, unless that is far beyond the others'. */
@@ -118,12 +146,23 @@ final class Refills {
         }
     }
 
+    /** Learns what a usual order is worth. */
+    void finished(Order order) {
+        if (order.terms().immediate() && order.filled() > 0) {
+            ordersSeen = Math.min(ORDERS_REMEMBERED, ordersSeen + 1);
+            double worthMicros = (double) Sizes.totalMicros(worthEachMicros(order), order.filled());
+            usualWorthMicros += (worthMicros - usualWorthMicros) / ordersSeen;
+        }
+    }
+
     /** Learns from an order that has ended short, since it would have taken all that came back while it lasted. */
     void endedShort(Order order, long ageNs) {
         long depth = depth(order);
-        if (depth > 0 && ageNs > 0 && ageNs <= 2 * WAIT_MAX_NS) {
-            double cameBack = Math.min(RETURNS_MAX, (double) (order.filled() - depth) / (double) depth);
-            returns += (cameBack * WAIT_MAX_NS - returns * (double) ageNs) / MEMORY_NS;
+        if (depth > 0 && ageNs > 0) {
+            // One long wait counts as no more than two horizons, since a sick venue may have caused it.
+            double counted = Math.min(1, 2.0 * HORIZON_NS / (double) ageNs);
+            double cameBack = Math.min(RETURNS_MAX, counted * (double) (order.filled() - depth) / (double) depth);
+            returns += (cameBack * HORIZON_NS - returns * counted * (double) ageNs) / MEMORY_NS;
         }
     }
 }

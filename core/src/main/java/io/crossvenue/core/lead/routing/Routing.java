@@ -196,6 +196,7 @@ public final class Routing implements Decisions.Decider {
         if (finished != null) {
             waits.lift(order, finished.waiting, true);
             waits.renew(order, finished, List.of());
+            refills.finished(proposals.order(number));
             recalls.finished(order, finished);
             reserved.release(order, finished);
         }
