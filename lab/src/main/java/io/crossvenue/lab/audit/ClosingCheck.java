@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Checks that no reduce-only order took its trader's position on a venue past zero. The router cannot have allowed for a bust
- * that it had yet to hear of, so that alone does not count.
+ * Checks that no reduce-only order took its trader's position on a venue past zero. A bust counts against a close
+ * only once the router has had the time to hear of it and to withdraw the close's child.
  */
 final class ClosingCheck {
     private final RunFacts run;
@@ -21,7 +21,11 @@ final class ClosingCheck {
 
     private record Stake(PositionCheck.Holder holder, String venue) {}
 
-    private record Trade(Line submit, Line child, Line fill, long bustedAt) {}
+    /**
+     * @param bustToldAt when a report first showed the bust, which proves that the router had heard of it
+     * @param committedAt from when the router could do no more to prevent the fill
+     */
+    private record Trade(Line submit, Line child, Line fill, long bustedAt, long bustToldAt, long committedAt) {}
 
     ClosingCheck(RunFacts run, Violations violations) {
         this.run = run;
@@ -45,9 +49,30 @@ final class ClosingCheck {
                         .orElse(Spans.FOR_EVER);
                 trades.computeIfAbsent(
                                 new Stake(PositionCheck.Holder.of(submit), fill.venue), stake -> new ArrayList<>())
-                        .add(new Trade(submit, child.order, fill, bustedAt));
+                        .add(new Trade(submit, child.order, fill, bustedAt, toldAt(parent, bustedAt), committedAt(parent, child, fill)));
             }
         }
+    }
+
+    /** The first report since the bust that takes off all that had been busted by its time. */
+    private static long toldAt(Parent parent, long bustedAt) {
+        return parent.reports.stream()
+                .filter(report -> report.t >= bustedAt
+                        && report.sizeChange <= parent.corrections().stream()
+                                .filter(each -> each.t <= report.t)
+                                .mapToLong(each -> each.sizeChange)
+                                .sum())
+                .mapToLong(report -> report.t)
+                .findFirst()
+                .orElse(Spans.FOR_EVER);
+    }
+
+    private static long committedAt(Parent parent, Parent.Child child, Line fill) {
+        return child.order.ioc
+                ? child.sentAt()
+                : parent.requests(Line.Kind.CANCEL_READ, child.order.id).stream()
+                        .mapToLong(cancel -> cancel.t)
+                        .reduce(fill.t, Math::min);
     }
 
     void check() {
@@ -70,10 +95,22 @@ final class ClosingCheck {
     }
 
     /** What an earlier trade added to the size that the close could have. */
-    private static long closable(Trade close, Trade other) {
+    private long closable(Trade close, Trade other) {
         if (other.submit.buy != close.submit.buy) {
-            return other.bustedAt < close.submit.t - RunFacts.HEARD_WITHIN_MICROS ? 0 : other.fill.size;
+            return mustAllowForBust(close, other) ? 0 : other.fill.size;
         }
         return other.bustedAt > close.fill.t ? -other.fill.size : 0;
+    }
+
+    private boolean mustAllowForBust(Trade close, Trade busted) {
+        return Math.min(busted.bustToldAt, busted.bustedAt + RunFacts.HEARD_WITHIN_MICROS) < close.submit.t
+                || couldWithdrawFor(close, busted.bustToldAt) > run.venue(close.fill.venue).retryMicros()
+                || couldWithdrawFor(close, busted.bustedAt) > RunFacts.HEARD_WITHIN_MICROS;
+    }
+
+    /** For how long since then the shard and the venue were both at work, before it was too late to prevent the close's fill. */
+    private long couldWithdrawFor(Trade close, long since) {
+        Spans time = Spans.of(since, close.committedAt).without(run.venue(close.fill.venue).away);
+        return Math.max(run.outages.faultless(close.submit, time), run.outages.routing(close.submit, close.fill.venue, time));
     }
 }

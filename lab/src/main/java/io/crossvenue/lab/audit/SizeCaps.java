@@ -1,5 +1,6 @@
 package io.crossvenue.lab.audit;
 
+import java.util.OptionalLong;
 import io.crossvenue.lab.audit.Parent.Child;
 import io.crossvenue.lab.audit.PriceCheck.Miss;
 import java.util.ArrayList;
@@ -95,18 +96,38 @@ final class SizeCaps {
         return Math.max(0, held);
     }
 
-    /** An ordinary order must wait for its trader's close to leave, unless the venue has left that close unanswered. */
+    /** An ordinary order must wait for its trader's close to leave, unless the venue leaves that close unanswered while the order works. */
     private long besideCloses(Miss miss) {
         boolean stuck = others(miss).stream()
                 .filter(other -> other.submit != null
                         && other.submit.reduceOnly
                         && other.submit.buy == miss.submit().buy
                         && !endedBefore(other, miss))
-                .flatMap(close -> close.requests.stream())
-                .anyMatch(request -> (request.kind == Line.Kind.QUERY || request.kind == Line.Kind.WITHHELD)
-                        && request.venue.equals(miss.side().venue())
-                        && request.t <= miss.until());
+                .anyMatch(close -> close.requests.stream()
+                        .anyMatch(request -> request.venue.equals(miss.side().venue())
+                                && request.t <= miss.until()
+                                && unansweredUntil(close, request) >= miss.submit().t));
         return stuck ? 0 : Long.MAX_VALUE;
+    }
+
+    /** Until when this line may have left the router without word of its child; {@link Line#NEVER} if it gave an answer. */
+    private long unansweredUntil(Parent close, Line request) {
+        VenueFacts venue = run.venue(request.venue);
+        OptionalLong askedAgain = close.requests(Line.Kind.QUERY, request.id).stream()
+                .mapToLong(query -> query.t)
+                .filter(t -> t > request.t)
+                .min();
+        if (request.kind == Line.Kind.WITHHELD || request.reason.equals("rate-limit")) {
+            return Math.min(askedAgain.orElse(Spans.FOR_EVER), request.t + venue.retryMicros()) + venue.answerMicros();
+        }
+        boolean notFound = request.kind == Line.Kind.QUERY
+                && close.children.stream()
+                        .noneMatch(child -> child.order.id.equals(request.id)
+                                && child.arrivedAt() <= request.t - venue.statusLagAt(request.t)
+                                && (child.done == null || !child.done.status.equals("lost")));
+        return notFound
+                ? askedAgain.orElse(venue.lacksFinality(run) ? Spans.FOR_EVER : request.t) + venue.answerMicros()
+                : Line.NEVER;
     }
 
     /** The trader's other orders in the contract, up to this one's end. */

@@ -78,6 +78,38 @@ class PositionCheckTest {
         assertThat(kinds(records)).containsExactly("closed-past-zero");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "the router had told of the bust and left the close resting, 1010, 0, 3000, 0, false",
+        "the router should long have found the bust, 13000, 0, 12000, 0, false",
+        "it had only just heard, 2900, 0, 3000, 0, true",
+        "its cancel was on the way, 1010, 1012, 3000, 0, true",
+        "a fault kept it from cancelling, 1010, 0, 3000, 1011, true"
+    })
+    void aBustExcusesARestingCloseOnlyUntilItCouldHaveBeenWithdrawn(
+            String story, long toldMs, long cancelMs, long filledMs, long faultMs, boolean excused) {
+        String sale = "'contract':'C0','side':'sell','size':100,'timeInForce':'gtc','price':'0.50'";
+        RunRecords records = RunRecords.oneGoodOrder()
+                .simulated()
+                .client(20, "submit", "'key':'a/2','limit':'0.40','reduceOnly':true," + sale)
+                .ack(21, "a/2", "L")
+                .venue(22, "alder", "order", "L-1", sale)
+                .venue(23, "alder", "rest", "L-1", "")
+                .venue(1_000, "alder", "bust", "K-1", "'execId':'e13','size':100,'price':'0.50','fee':'1.75'")
+                .client(toldMs, "report", "'orderId':'K','status':'filled','filled':100,'corrections':1,'sizeChange':-100");
+        if (cancelMs > 0) {
+            records.venue(cancelMs, "alder", "cancelRead", "L-1", "");
+        }
+        if (faultMs > 0) {
+            records.fault(faultMs, "fault", "'what':'kill'");
+        }
+        records.fill(filledMs, "alder", "L-1", 100, "0.50", "0")
+                .done(filledMs, "alder", "L-1", "filled")
+                .report(filledMs + 1, "L", "filled", 100);
+
+        assertThat(kinds(records).contains("closed-past-zero")).as(story).isEqualTo(!excused);
+    }
+
     private static RunRecords showing(String position) {
         return RunRecords.oneGoodOrder()
                 .line(

@@ -27,6 +27,8 @@ class PriceCheckTest {
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
                 named("a close passed over a venue where it was short", closesAShortOn("birch")),
+                named("birch had answered a query about its trader's close", besideAClose(4_900, "query")),
+                named("birch had long made up for a lost answer about the close", besideAClose(2_000, "withheld").venue(2_500, "birch", "query", "X-1", "")),
                 named("it filled nothing", offer(unfilled(IOC), "0.52", 4_000, 6_000)),
                 named(
                         "the offer stood in two parts",
@@ -145,6 +147,7 @@ class PriceCheckTest {
         return Stream.of(
                 named("birch had too little cash", withFreeCash("0.40")),
                 named("a close held nothing on birch", closesAShortOn("alder")),
+                named("birch had left its trader's close unanswered", besideAClose(4_000, "withheld")),
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
                 named("with its fee the offer was past the limit", offer(unfilled(IOC), "0.521", 4_000, 6_000)),
                 named("the offer was too new for the feed", offer(pays("0.52"), "0.50", 4_950, 6_000)),
@@ -611,9 +614,27 @@ class PriceCheckTest {
                 6_000);
     }
 
+    /** The trader's close rests on birch throughout, and birch records one event about it. */
+    private static RunRecords besideAClose(long ms, String event) {
+        String keys = "'contract':'C0','side':'buy','size':100,'timeInForce':'gtc'";
+        return shortOn("birch", pays("0.52"))
+                .client(1_000, "submit", "'key':'L/X','limit':'0.10','reduceOnly':true," + keys)
+                .ack(1_001, "L/X", "X")
+                .venue(1_002, "birch", "order", "X-1", keys + ",'price':'0.10'")
+                .venue(1_003, "birch", "rest", "X-1", "")
+                .venue(1_003, "birch", "answered", "X-1", "")
+                .venue(ms, "birch", event, "X-1", "")
+                .done(7_000, "birch", "X-1", "cancelled")
+                .report(7_001, "X", "cancelled", 0);
+    }
+
     private static RunRecords closesAShortOn(String venue) {
+        return shortOn(venue, unfilled(IOC + ",'reduceOnly':true"));
+    }
+
+    private static RunRecords shortOn(String venue, RunRecords records) {
         String keys = "'contract':'C0','side':'sell','size':100," + IOC;
-        return offer(unfilled(IOC + ",'reduceOnly':true"), "0.50", 4_000, 6_000)
+        return offer(records, "0.50", 4_000, 6_000)
                 .client(100, "submit", "'key':'L/S','limit':'0.40'," + keys)
                 .ack(101, "L/S", "S")
                 .venue(102, venue, "order", "S-1", keys)
