@@ -86,6 +86,8 @@ class PositionCommandsTest {
         assertThat(terminal.refused("admin unadjust wrong~undo")).contains("book it again under a new id");
         assertThat(terminal.refused("admin adjust T0 C5 alder 1 0.05 --id right~undo"))
                 .contains("letters, digits");
+        assertThat(terminal.refused("admin adjustments --trader ZZ")).contains("unknown trader");
+        assertThat(terminal.refused("admin adjustments --contract ZZ")).contains("unknown contract");
         assertThat(terminal.refused("admin unadjust other")).contains("unknown adjustment 'other'");
     }
 

@@ -1,5 +1,7 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.core.RefusalCode;
+import io.crossvenue.core.Refusal;
 import io.crossvenue.api.json.AdjustmentJson;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
@@ -53,7 +55,15 @@ final class AdjustmentCalls {
         Query query = call.query("trader", "contract", "cursor", "limit");
         String trader = query.text("trader");
         String contract = query.text("contract");
-        Stream<Adjustment> matching = editor.desk().adjustments().all().stream()
+        Desk desk = editor.desk();
+        // A misspelt name must not read as having no adjustments.
+        if (!trader.isEmpty()) {
+            DeskEditor.known("trader", trader, desk::trader);
+        }
+        if (!contract.isEmpty() && !desk.knowsContract(contract)) {
+            throw new Refusal(RefusalCode.UNKNOWN_CONTRACT, desk.whyNoContract(contract));
+        }
+        Stream<Adjustment> matching = desk.adjustments().all().stream()
                 .filter(each -> trader.isEmpty() || trader.equals(each.trader()))
                 .filter(each -> contract.isEmpty() || contract.equals(each.contract()));
         return call.offLoop(() -> HttpAnswer.ok(
