@@ -189,8 +189,8 @@ A further model-run reviewer, who wrote none of this, read the mends of the last
 | `ConsoleTest.aRevokedKeyIsSignedOut` | As strict. The list of links is still exact. |
 | `AuditFilesTest` | New, and stricter than its first form. Its full disk is now one byte under the real bound. |
 | The seed in `ReleasedFolders` | As strict. No assertion changed, and new changes no longer pass for repeats. |
-| `ClosingCheck` | New, and stricter than its first form. **Looser than the promise:** it excuses any bust after the close was sent, so a resting close that was never withdrawn would pass. |
-| The excuse in `SizeCaps.besideCloses` | **Looser.** Any query about the trader's open close excuses that whole venue, however old it is and even if it was answered. It should need a query or a cancel that was unanswered during the order. `PriceCheckTest` gained no case for it. |
+| `ClosingCheck` | New, and stricter than its first form. It was **looser than the promise:** it excused any bust after the close was sent, so a resting close that was never withdrawn would pass. It has [since been tightened](closing-and-cash.md#what-the-audit-excuses). |
+| The excuse in `SizeCaps.besideCloses` | **Looser.** Any query about the trader's open close excuses that whole venue, however old it is and even if it was answered. It should need a query or a cancel that was unanswered during the order. It has [since been tightened](closing-and-cash.md#what-the-audit-excuses). |
 | The two rows in `PositionCommandsTest` | Different by design, and as exact. 40 at 0.25 cost 10.00, and the next day's 88.25 less that cost is 78.25. |
 | The lost fill in `StandingBookTest` | Stricter, since the old test was expected to fail. It times only the orders that filled whole. |
 | The excuse in `EndCheck` | As strict on every venue that existed before, since only Kalshi's protocol forgets rejects. It is still wide there on real processes. |

@@ -21,3 +21,26 @@ A leader takes the venue's last free balance, less what its children have cost s
 A venue that reports no balance can only reject, so a reject halves the cost of the next children for a second.
 
 The audit's price check at first left out every venue that had a balance, and every `reduceOnly` order. Venues now record the free cash that they report, and the check caps the size on offer by that and by the position (`SizeCaps`).
+
+## What the audit excuses
+
+Two excuses were wider than the promise. Each now has cases that the earlier check passed.
+
+| Excuse | Before | Now |
+|---|---|---|
+| A close passed zero after a bust | Any bust from 10 s before the close's submit onwards | The bust counts if a report had shown it before the submit, or a working second before the child was sent, cancelled or filled. With no report it counts after ten working seconds. |
+| An order passed over a venue where its trader had a close | Any query about that close, however old | An answer about it was withheld, or its child was not found, while the order worked. |
+
+Neither check fired in 300 fresh campaign seeds, or in 160 with only two traders and three contracts. So they found no bug in the router.
+
+## Through failovers
+
+One drill ran three routers with two shards as real processes. Two of three venues had little cash, 2% of fills were busted and 2% repriced, and a quarter of the orders were closes.
+A leader was killed twice, paused once, and once restarted with an empty disk, while 1,325 orders entered.
+
+| Check | Result |
+|---|---|
+| A statement of a span that was over, read again and again | All 70 whole answers over HTTP equalled the first, as did the command's 9. One broke off with its router, and could not pass for whole. |
+| `reconcile` | No difference in 10 runs, the last of 2,539 fills and corrections. |
+| The day's size and cash on each venue, by the statement | Equal to the venue's record to the last decimal. |
+| Routing within cash | Both venues were used down to under ten cents. They rejected 54 of 627 children for want of funds, with two shards spending one balance. |

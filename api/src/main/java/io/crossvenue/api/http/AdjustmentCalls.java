@@ -1,8 +1,8 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.core.RefusalCode;
-import io.crossvenue.core.Refusal;
 import io.crossvenue.api.json.AdjustmentJson;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;

@@ -49,7 +49,13 @@ final class ClosingCheck {
                         .orElse(Spans.FOR_EVER);
                 trades.computeIfAbsent(
                                 new Stake(PositionCheck.Holder.of(submit), fill.venue), stake -> new ArrayList<>())
-                        .add(new Trade(submit, child.order, fill, bustedAt, toldAt(parent, bustedAt), committedAt(parent, child, fill)));
+                        .add(new Trade(
+                                submit,
+                                child.order,
+                                fill,
+                                bustedAt,
+                                toldAt(parent, bustedAt),
+                                committedAt(parent, child, fill)));
             }
         }
     }
@@ -58,10 +64,11 @@ final class ClosingCheck {
     private static long toldAt(Parent parent, long bustedAt) {
         return parent.reports.stream()
                 .filter(report -> report.t >= bustedAt
-                        && report.sizeChange <= parent.corrections().stream()
-                                .filter(each -> each.t <= report.t)
-                                .mapToLong(each -> each.sizeChange)
-                                .sum())
+                        && report.sizeChange
+                                <= parent.corrections().stream()
+                                        .filter(each -> each.t <= report.t)
+                                        .mapToLong(each -> each.sizeChange)
+                                        .sum())
                 .mapToLong(report -> report.t)
                 .findFirst()
                 .orElse(Spans.FOR_EVER);
@@ -104,13 +111,15 @@ final class ClosingCheck {
 
     private boolean mustAllowForBust(Trade close, Trade busted) {
         return Math.min(busted.bustToldAt, busted.bustedAt + RunFacts.HEARD_WITHIN_MICROS) < close.submit.t
-                || couldWithdrawFor(close, busted.bustToldAt) > run.venue(close.fill.venue).retryMicros()
+                || couldWithdrawFor(close, busted.bustToldAt)
+                        > run.venue(close.fill.venue).retryMicros()
                 || couldWithdrawFor(close, busted.bustedAt) > RunFacts.HEARD_WITHIN_MICROS;
     }
 
     /** For how long since then the shard and the venue were both at work, before it was too late to prevent the close's fill. */
     private long couldWithdrawFor(Trade close, long since) {
         Spans time = Spans.of(since, close.committedAt).without(run.venue(close.fill.venue).away);
-        return Math.max(run.outages.faultless(close.submit, time), run.outages.routing(close.submit, close.fill.venue, time));
+        return Math.max(
+                run.outages.faultless(close.submit, time), run.outages.routing(close.submit, close.fill.venue, time));
     }
 }

@@ -1,6 +1,5 @@
 package io.crossvenue.lab.audit;
 
-import java.util.OptionalLong;
 import io.crossvenue.lab.audit.Parent.Child;
 import io.crossvenue.lab.audit.PriceCheck.Miss;
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.OptionalLong;
 
 /** How much an order could surely have sent to a venue: what the desk's cash there covered, and what a close could close there. */
 final class SizeCaps {

@@ -96,7 +96,10 @@ class PositionCheckTest {
                 .venue(22, "alder", "order", "L-1", sale)
                 .venue(23, "alder", "rest", "L-1", "")
                 .venue(1_000, "alder", "bust", "K-1", "'execId':'e13','size':100,'price':'0.50','fee':'1.75'")
-                .client(toldMs, "report", "'orderId':'K','status':'filled','filled':100,'corrections':1,'sizeChange':-100");
+                .client(
+                        toldMs,
+                        "report",
+                        "'orderId':'K','status':'filled','filled':100,'corrections':1,'sizeChange':-100");
         if (cancelMs > 0) {
             records.venue(cancelMs, "alder", "cancelRead", "L-1", "");
         }

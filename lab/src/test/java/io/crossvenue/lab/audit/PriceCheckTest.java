@@ -28,7 +28,9 @@ class PriceCheckTest {
                 named("birch had the cash for a part", withFreeCash("20")),
                 named("a close passed over a venue where it was short", closesAShortOn("birch")),
                 named("birch had answered a query about its trader's close", besideAClose(4_900, "query")),
-                named("birch had long made up for a lost answer about the close", besideAClose(2_000, "withheld").venue(2_500, "birch", "query", "X-1", "")),
+                named(
+                        "birch had long made up for a lost answer about the close",
+                        besideAClose(2_000, "withheld").venue(2_500, "birch", "query", "X-1", "")),
                 named("it filled nothing", offer(unfilled(IOC), "0.52", 4_000, 6_000)),
                 named(
                         "the offer stood in two parts",
