@@ -52,6 +52,20 @@ They left 3 of 2,390 and 13 of 6,554 orders paused for an operator.
 Those two runs came before fees and balances were read. `failover` passed again after that, with TLS and two shards (seed 460203).
 The account's stream shows every order to every connection, so a deposed leader that woke from its pause logged 53 warnings about its successor's children. It could commit nothing.
 
+Both scenarios passed again at `9e16716b`, in one run each on two cores. Neither venue refused a message for its rate.
+
+```sh
+./crossvenue run scenarios/chaos.yaml --seed 465102 --out chaos --set traders=20 --set contracts=200 \
+  --set orders.perSec=40 --set market.updatesPerSec=3000 \
+  --set venues.alder.protocol=kalshi --set venues.alder.messagesPerSec=120 \
+  --set venues.cedar.protocol=kalshi --set venues.cedar.messagesPerSec=120
+```
+
+| Scenario | Seed | Orders | Left for an operator | Longest time with no acknowledgement |
+|---|--:|--:|--:|---|
+| `failover` | 465101 | 2,299 | 6 | 0.3 s |
+| `chaos` | 465102 | 6,526 | 2 | 15.1 s, when all three routers were killed and restarted |
+
 ## A second look
 
 | Fault | Options | Chosen, and what went wrong |
