@@ -171,7 +171,10 @@ final class FaultRecord {
         }
     }
 
-    /** One that has lost its witness or its disk needs a majority of others that have not, or else all of the others. */
+    /**
+     * One that has lost its witness or its disk needs a majority of others that have not. Or else it needs every router in use,
+     * since the shard may have moved to any of them after these disks were copied.
+     */
     private List<Machine> voters(int shard, List<SimRouter> replicas) {
         List<Machine> voters = new ArrayList<>();
         for (SimRouter router : replicas.stream().filter(this::takesPart).toList()) {
@@ -181,7 +184,7 @@ final class FaultRecord {
             long working = heard.stream()
                     .filter(other -> !mustRecover.contains(new Replica(shard, other)))
                     .count();
-            boolean recovers = heard.size() == replicas.size() || working > replicas.size() / 2;
+            boolean recovers = (heard.size() == replicas.size() && hearsEveryRouter(router)) || working > replicas.size() / 2;
             if (recovers) {
                 couldRecover.add(new Replica(shard, router));
             }
@@ -190,6 +193,12 @@ final class FaultRecord {
             }
         }
         return voters;
+    }
+
+    private boolean hearsEveryRouter(SimRouter router) {
+        return cluster.placement().inUse().stream()
+                .map(cluster.routers::get)
+                .allMatch(other -> other.awake() && other.machine().linkedTo(router.machine()));
     }
 
     private boolean takesPart(SimRouter router) {
