@@ -29,3 +29,6 @@ Later runs, one each on four or five cores that other work shared, show the gap 
 | 9 | 50 and 5,300 | 184 ms | 6,728 ms |
 
 In the last, a router took 20 s to rejoin, so the next zone went before it could vote, and three submits were turned down at first.
+
+**The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
+for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.

@@ -31,6 +31,20 @@ class FailureDetectionTest {
     }
 
     @Test
+    void onlyTheSuccessorGetsReadyDuringTheElection() {
+        Cluster cluster = Cluster.running(3).settled();
+        List<Integer> followers = List.of(cluster.follower(1), cluster.follower(2));
+        followers.forEach(router -> cluster.ledger(router).gotReady = false);
+
+        cluster.machine(cluster.leader()).powerOff();
+
+        assertThat(isElectedWithin(cluster, 50)).isTrue();
+        assertThat(followers)
+                .filteredOn(router -> cluster.ledger(router).gotReady)
+                .containsExactly(cluster.leader());
+    }
+
+    @Test
     void aFollowerThatLacksTheLastEntryDoesNotHoldUpTheElection() {
         Cluster cluster = Cluster.running(3).settled();
         int leader = cluster.leader();

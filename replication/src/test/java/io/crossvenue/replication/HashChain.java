@@ -15,6 +15,7 @@ final class HashChain implements StateMachine {
     private final int router;
     private final Loop loop;
     Replica replica;
+    boolean gotReady;
     long count;
     long hash;
     long leadingTerm = -1;
@@ -66,6 +67,11 @@ final class HashChain implements StateMachine {
                 });
             }
         });
+    }
+
+    @Override
+    public void mayLeadSoon() {
+        gotReady = true;
     }
 
     @Override

@@ -28,6 +28,9 @@ final class ContractWatch {
     private static final long PASS_EVERY_NS = 2_000 * Time.MILLIS;
     private static final int CONTRACTS_PER_STEP = 25;
 
+    /** A new leader first logs on, and routes the orders that have waited for it. */
+    private static final long FIRST_PASS_NS = 100 * Time.MILLIS;
+
     /** News crosses two venues for a moment. A crossing that lasts this long is a mistake, or a venue's fault. */
     private static final long LASTING_NS = 3_000 * Time.MILLIS;
 
@@ -57,7 +60,7 @@ final class ContractWatch {
 
     void start() {
         followed = proposals.ledger().desk();
-        time.after(0, this::pass);
+        time.after(FIRST_PASS_NS, this::pass);
     }
 
     /** A closing time that has just been set may be too near to wait for the next pass. */

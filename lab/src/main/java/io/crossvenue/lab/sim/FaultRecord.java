@@ -184,7 +184,8 @@ final class FaultRecord {
             long working = heard.stream()
                     .filter(other -> !mustRecover.contains(new Replica(shard, other)))
                     .count();
-            boolean recovers = (heard.size() == replicas.size() && hearsEveryRouter(router)) || working > replicas.size() / 2;
+            boolean recovers =
+                    (heard.size() == replicas.size() && hearsEveryRouter(router)) || working > replicas.size() / 2;
             if (recovers) {
                 couldRecover.add(new Replica(shard, router));
             }

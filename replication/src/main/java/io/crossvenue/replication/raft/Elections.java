@@ -29,6 +29,7 @@ final class Elections {
     private final ReplicaLinks links;
     private final DurableLog log;
     private final Runnable advance;
+    private final Runnable getReady;
     private final RandomGenerator random;
     private final ElectionTimeouts timeouts;
     private final LogRelay relay;
@@ -55,14 +56,19 @@ final class Elections {
 
     private record Early(ReplicaMessage.RequestVote request, long atNs) {}
 
-    /** @param advance to be run after a timer has moved the node */
+    /**
+     * @param advance to be run after a timer has moved the node
+     * @param getReady runs when this replica has lost its leader and is first in line, while the votes are on their way
+     */
     Elections(
             ReplicaGroup group,
             MicroRaftNode node,
             ReplicaLinks links,
             DurableLog log,
             LogRelay relay,
-            Runnable advance) {
+            Runnable advance,
+            Runnable getReady) {
+        this.getReady = getReady;
         this.relay = relay;
         this.lastAppend = new LastHeard(group.loop());
         this.group = group;
@@ -211,6 +217,9 @@ final class Elections {
         knownLeader = -1;
         node.standDown(node.term());
         standIn(turnOf(group.self()) * turnNs());
+        if (turnOf(group.self()) == 0) {
+            group.loop().schedule(0, getReady);
+        }
         LOG.warn("Shard {}: its leader, router {}, {}", group.shard(), lostLeader, how);
         group.count(event);
         // Followers notice a few milliseconds apart. The first need not wait a beat to ask again.

@@ -61,7 +61,7 @@ public final class RaftReplica {
         raftSender = new RaftSender(log, links);
         node = new MicroRaftNode(group, restored, log, applier, raftSender::add);
         relay = new LogRelay(group, node, links, snapshots);
-        elections = new Elections(group, node, links, log, relay, this::advance);
+        elections = new Elections(group, node, links, log, relay, this::advance, machine::mayLeadSoon);
     }
 
     /** Joins the group. If it hears of a newer life of this router, it runs the task, which must {@link #stop} it. */
