@@ -23,7 +23,7 @@ A client that follows the docs gives an order up after a 429. So a repeat that l
 - The ledger refuses a submit whose fingerprint it has, so no copy can enter later, under any leader. The 410 waits for that command to commit.
 - The leader dismisses only an id that is neither in its ledger nor in the archive, and none after a loss of history.
 - Two ids with one fingerprint do no harm to the truth: the second is refused, and told that it never entered. A third of the bits come from the trader's name, so nobody can aim at a colleague's id.
-- The fingerprints are kept as long as orders are. When the 2 million places are full, repeats get 429 as before. Dropping the oldest would have made a 410 untrue.
+- The fingerprints are kept as long as orders are, [in running time](bugs/untrue-dismissals.md). When the 2 million places are full, repeats get 429 as before. Dropping the oldest would have made a 410 untrue.
 
 A repeat may come through any router, so fronts tell the leader of all their refusals, in batches. Its table of first refusals is only a cache. A new leader starts with none, which puts dismissals off by 2 s.
 

@@ -19,6 +19,7 @@ from crossvenue.routers import Request, Routers
         (True, "504 outcome-unknown, 429 too-fast, 422 kill-switch, 200 ok", "saved"),
         (True, "503 proxy, 503 no-leader, 503 no-leader, 200 ok", "saved"),
         (True, "500 internal, 410 never-entered", "Refused"),
+        (True, "500 internal, 410 dismissed", "Refused"),
         (True, "504 lost", "OutcomeUnknown"),
         (False, "503 no-leader, 503 no-leader, 503 no-leader, 429 too-fast, 202 ok", "saved"),
         (False, "409 order-ended", "Refused"),

@@ -9,7 +9,7 @@ from .models import Json
 from .routers import Request, Routers
 
 # These speak for every attempt of a call, and any other refusal only for its own.
-FINAL_CODES = ("never-entered", "expired")
+FINAL_CODES = ("never-entered", "dismissed", "expired")
 
 
 class RepeatBudget:

@@ -7,6 +7,7 @@ import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.Origin;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
@@ -143,9 +144,11 @@ final class OrderEntry {
                                                     ? Answers.NOT_AVAILABLE
                                                     : Answers.NOT_ACCEPTED,
                                             refusal));
-                            if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
-                                // Before its deadline, only a flood can have dismissed it.
-                                reject(isPastDeadline(terms) ? stale(terms) : refusal);
+                            if (refusal.code() == RefusalCode.DISMISSED) {
+                                // That bars only new orders. A cancel or a held-up replacement may have the ClOrdID.
+                                ruleOut(terms, refusal, "its terms differ");
+                            } else if (refusal.kind() == Refusal.Kind.NEVER_ENTERED) {
+                                reject(stale(terms));
                             } else if (refusal.kind() == Refusal.Kind.FORGOTTEN) {
                                 rejectMessage(Answers.NOT_ACCEPTED, refusal);
                             } else if (ClusterRequests.leavesDoubt(refusal, inDoubt)) {

@@ -105,6 +105,31 @@ class CancelsNameTest extends OneOrderFixture {
         assertThat(cluster.all()).containsOnly(cluster.named("a"), cluster.named("old"));
     }
 
+    @Test
+    void aFloodThatDismissesANewOrderWithTheNameDoesNotSayThatNoOrderHasIt() {
+        cluster.dismissesNextSubmit = true;
+
+        alice.send("D", "11=c|" + BUY_100);
+
+        assertThat(alice.heard(37, 150, 39, 103)).containsExactly("37=K002 150=8 39=4 103=6");
+    }
+
+    @Test
+    void aHeldReplacementCannotTakeTheNameOfAnOrderThatAFloodHasDismissed() {
+        cluster.holdNextChange();
+        alice.send("G", replace("n", "41=a", 500));
+        alice = bench.logOn("alice");
+        alice.take();
+        cluster.dismissesNextSubmit = true;
+
+        alice.send("D", "11=n|" + BUY_100);
+        cluster.release();
+        bench.pass(1);
+
+        assertThat(alice.heard(11, 39, 58)).singleElement().asString().startsWith("11=n 39=8 58=an overloaded shard");
+        assertThat(size()).isEqualTo(200_00);
+    }
+
     private static void ask(RawTrader engine, String type) {
         engine.queue(
                 type,

@@ -4,6 +4,7 @@ import io.crossvenue.config.Keys;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
+import io.crossvenue.core.cancel.DismissedIds;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.cancel.MassCancel;
 import io.crossvenue.core.cancel.OrderSelection;
@@ -82,6 +83,9 @@ final class LedgerFront extends UnreliableFront {
     boolean losesCancels;
     /** A contract that passes for one of shard 1. While it is set, no other takes a submit or an amendment. */
     String secondShard = "";
+
+    /** A flood dismisses it at the front, so it reaches no leader. */
+    boolean dismissesNextSubmit;
 
     boolean cannotRuleOut;
     boolean historyLost;
@@ -240,6 +244,11 @@ final class LedgerFront extends UnreliableFront {
 
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
+        if (dismissesNextSubmit) {
+            dismissesNextSubmit = false;
+            apply(new CancelCommand.DismissIds(List.of(DismissedIds.fingerprint(key)), TimeUnit.DAYS.toMicros(7)));
+            return CompletableFuture.failedFuture(DismissedIds.refusal());
+        }
         submitted.putIfAbsent(key.clientOrderId(), terms);
         submittedIn.putIfAbsent(key.clientOrderId(), timing.epoch());
         return change(() -> {

@@ -142,7 +142,7 @@ class OrderEntryTest {
         assertThat(alice.heard(150)).containsExactly("150=A");
 
         long dismissed = DismissedIds.fingerprint(new OrderKey("alice", "RAIN", "a"));
-        cluster.apply(new CancelCommand.DismissIds(List.of(dismissed), Long.MAX_VALUE));
+        cluster.apply(new CancelCommand.DismissIds(List.of(dismissed), 60_000_000));
         cluster.down = false;
         bench.pass(1);
 

@@ -2,6 +2,7 @@ package io.crossvenue.core.cancel;
 
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.order.OrderKey;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,13 +23,16 @@ public record DismissedIds(List<Generation> generations) {
     /** They take eight bytes each. */
     public static final int IDS_MAX = 2_000_000;
 
+    /** Ids are forgotten in this many steps for each period for which they are kept. */
+    private static final int GENERATIONS = 4;
+
     private static final int BUCKETS = 4_096;
 
     /** These bits of a fingerprint come from the trader's name alone, so nobody can choose an id that bars a colleague's. */
     private static final long TRADER_BITS = -1L << 40;
 
     /** Ids that are forgotten together. They are in buckets, so that adding a few copies little. */
-    public record Generation(long untilMicros, int size, List<Bucket> buckets) {
+    public record Generation(long leftMicros, int size, List<Bucket> buckets) {
         boolean has(long fingerprint) {
             return buckets.get(bucketOf(fingerprint)).has(fingerprint);
         }
@@ -37,7 +41,7 @@ public record DismissedIds(List<Generation> generations) {
             List<Bucket> next = new ArrayList<>(buckets);
             fingerprints.forEach(
                     each -> next.set(bucketOf(each), next.get(bucketOf(each)).plus(each)));
-            return new Generation(untilMicros, size + fingerprints.size(), Collections.unmodifiableList(next));
+            return new Generation(leftMicros, size + fingerprints.size(), Collections.unmodifiableList(next));
         }
 
         private static int bucketOf(long fingerprint) {
@@ -95,11 +99,12 @@ public record DismissedIds(List<Generation> generations) {
         return IDS_MAX - generations.stream().mapToInt(Generation::size).sum();
     }
 
-    /** With these too, which are kept at least until the time given. */
-    public DismissedIds plus(List<Long> fingerprints, long untilMicros) {
+    /** With these too, which are kept until they have {@link #aged} by at least this much. */
+    public DismissedIds plus(List<Long> fingerprints, long forMicros) {
         List<Generation> next = new ArrayList<>(generations);
-        if (next.isEmpty() || next.get(next.size() - 1).untilMicros < untilMicros) {
-            next.add(new Generation(untilMicros, 0, Collections.nCopies(BUCKETS, new Bucket(new long[0]))));
+        if (next.isEmpty() || next.get(next.size() - 1).leftMicros < forMicros) {
+            next.add(new Generation(
+                    forMicros + forMicros / GENERATIONS, 0, Collections.nCopies(BUCKETS, new Bucket(new long[0]))));
         }
         Generation last = next.remove(next.size() - 1);
         next.add(last.plus(
@@ -107,17 +112,19 @@ public record DismissedIds(List<Generation> generations) {
         return new DismissedIds(List.copyOf(next));
     }
 
-    /** Without those that have had their time. */
-    public DismissedIds keptAt(long micros) {
-        return new DismissedIds(
-                generations.stream().filter(each -> each.untilMicros > micros).toList());
+    /** After the shard has run for this much longer. No wall clock ages them, so a wrong one cannot free an id early. */
+    public DismissedIds aged(long byMicros) {
+        return new DismissedIds(generations.stream()
+                .filter(each -> each.leftMicros > byMicros)
+                .map(each -> new Generation(each.leftMicros - byMicros, each.size, each.buckets))
+                .toList());
     }
 
     /** The answer to every submit with such an id. */
     public static Refusal refusal() {
         return new Refusal(
-                Refusal.Kind.NEVER_ENTERED,
-                "an overloaded shard has refused this order for good, so it was never entered, and never will be;"
+                RefusalCode.DISMISSED,
+                "an overloaded shard has refused this order for good: no order that is kept has its id, and no copy can enter;"
                         + " if you still want it, give it a new id");
     }
 

@@ -48,18 +48,21 @@ public final class StandingCancels {
         return dismissed;
     }
 
-    public void dismiss(List<Long> fingerprints, long untilMicros) {
-        dismissed = dismissed.plus(fingerprints, untilMicros);
+    public void dismiss(List<Long> fingerprints, long forMicros) {
+        dismissed = dismissed.plus(fingerprints, forMicros);
+    }
+
+    /** Returns whether there were any. */
+    public boolean ageDismissed(long byMicros) {
+        boolean any = !dismissed.generations().isEmpty();
+        dismissed = dismissed.aged(byMicros);
+        return any;
     }
 
     /** Returns whether anything had had its time. */
     public boolean forgetOld(long atMicros) {
-        int generations = dismissed.generations().size();
-        dismissed = dismissed.keptAt(atMicros);
         boolean anyCancelAll = cancelAlls.forgetOld(atMicros);
-        return ids.forgetOld(atMicros)
-                || anyCancelAll
-                || dismissed.generations().size() < generations;
+        return ids.forgetOld(atMicros) || anyCancelAll;
     }
 
     /** Throws a {@code Refusal} if a new order's id is barred or dismissed, or its lease is not live. Its date is for the leader to judge. */

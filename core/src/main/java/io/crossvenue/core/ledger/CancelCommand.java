@@ -34,12 +34,20 @@ public sealed interface CancelCommand extends Command {
         }
     }
 
-    /** No order has a key with one of these fingerprints, and none may enter until the time given. See {@link DismissedIds}. */
-    record DismissIds(List<Long> fingerprints, long untilMicros) implements CancelCommand {
+    /** No order has a key with one of these fingerprints, and none may enter until the shard has run for this long. See {@link DismissedIds}. */
+    record DismissIds(List<Long> fingerprints, long forMicros) implements CancelCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            ledger.cancels().dismiss(fingerprints, untilMicros);
+            ledger.cancels().dismiss(fingerprints, forMicros);
             return true;
+        }
+    }
+
+    /** A leader has run for this much longer. */
+    record AgeDismissedIds(long byMicros) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            return ledger.cancels().ageDismissed(byMicros);
         }
     }
 

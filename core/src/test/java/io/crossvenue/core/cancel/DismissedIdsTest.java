@@ -16,12 +16,14 @@ class DismissedIdsTest {
         DismissedIds both = first.plus(late, 200);
 
         assertThat(first.room()).isEqualTo(DismissedIds.IDS_MAX - early.size());
-        assertThat(ids("ann", 0, 90_000)).allMatch(both.keptAt(99)::has);
+        assertThat(ids("ann", 0, 90_000)).allMatch(both.aged(100)::has);
         assertThat(ids("ann", 50_000, 90_000)).noneMatch(first::has);
         assertThat(ids("bob", 0, 90_000)).noneMatch(both::has);
-        assertThat(ids("ann", 0, 100_000).stream().filter(both.keptAt(100)::has).toList())
+        assertThat(ids("ann", 0, 100_000).stream()
+                        .filter(both.aged(100).aged(25)::has)
+                        .toList())
                 .isEqualTo(late);
-        assertThat(both.keptAt(200)).isEqualTo(DismissedIds.NONE);
+        assertThat(both.aged(250)).isEqualTo(DismissedIds.NONE);
     }
 
     private static List<Long> ids(String trader, int from, int to) {

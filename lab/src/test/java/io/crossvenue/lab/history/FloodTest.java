@@ -66,10 +66,10 @@ class FloodTest {
         withNew.put("new", buy(1));
         assertThat(behindAFlood(withNew))
                 .containsOnly(
-                        entry("doubted", RefusalCode.NEVER_ENTERED),
+                        entry("doubted", RefusalCode.DISMISSED),
                         entry("dated", RefusalCode.FLOODED),
                         entry("archived", RefusalCode.FLOODED),
-                        entry("new", RefusalCode.NEVER_ENTERED));
+                        entry("new", RefusalCode.DISMISSED));
 
         routers.leader().host.kill();
         routers.leader();
@@ -77,7 +77,7 @@ class FloodTest {
         for (String id : List.of("doubted", "new")) {
             assertThat(routers.refused(routers.send(front -> front.submit(key(id), buy(1))))
                             .code())
-                    .isEqualTo(RefusalCode.NEVER_ENTERED);
+                    .isEqualTo(RefusalCode.DISMISSED);
         }
         assertThat(routers.ask(front -> front.submit(key("early"), buy(1))).changed())
                 .isTrue();
@@ -104,7 +104,32 @@ class FloodTest {
         routers.runFor(200);
 
         assertThat(behindAFlood(repeated))
-                .containsOnly(entry("doubted", RefusalCode.NEVER_ENTERED), entry("replayed", RefusalCode.FLOODED));
+                .containsOnly(entry("doubted", RefusalCode.DISMISSED), entry("replayed", RefusalCode.FLOODED));
+    }
+
+    @Test
+    void aDismissalOutlastsFastClocksAndEndsWithTheRetention() {
+        routers = Routers.keepingOrdersFor(1, 200_000);
+        Map<String, Terms> repeated = Map.of("doubted", buy(1));
+        behindAFlood(Map.of());
+        routers.runFor(60_000);
+        behindAFlood(repeated);
+        routers.runFor(5_000);
+        behindAFlood(repeated);
+        routers.runFor(200);
+        assertThat(behindAFlood(repeated)).containsOnly(entry("doubted", RefusalCode.DISMISSED));
+
+        routers.nodes.forEach(node -> node.host.skewClock(3_600_000));
+        routers.runFor(20_000);
+        routers.nodes.forEach(node -> node.host.skewClock(0));
+        routers.runFor(175_000);
+        assertThat(routers.refused(routers.send(front -> front.submit(key("doubted"), buy(1))))
+                        .code())
+                .isEqualTo(RefusalCode.DISMISSED);
+
+        routers.runFor(60_000);
+        assertThat(routers.ask(front -> front.submit(key("doubted"), buy(1))).changed())
+                .isTrue();
     }
 
     /** Sends these orders, by their ids, after so many others that they are refused. */

@@ -23,8 +23,8 @@ import java.util.stream.Collectors;
  * <p>First attempts are dismissed too. Their repeats would wait behind all the others in their clients, for up to a minute.
  */
 public final class Dismissals {
-    /** Ids are forgotten in this many steps for each period of retention. */
-    private static final int GENERATIONS = 4;
+    /** Dismissed ids age in this many steps for each period of retention. A change of leader loses part of a step. */
+    private static final int AGE_STEPS = 1_000;
 
     private final Host host;
     private final LeaderTerm term;
@@ -42,7 +42,8 @@ public final class Dismissals {
         retentionMicros = context.settings().archive().retentionMillis() * 1_000;
     }
 
-    public void addTo(CallHandlers handlers) {
+    public void start(CallHandlers handlers) {
+        ageLater();
         handlers.on(Call.TurnedAway.class, this::judge);
     }
 
@@ -84,7 +85,8 @@ public final class Dismissals {
         }
         if (!added.isEmpty()) {
             host.count(RouterEvent.REPEATS_DISMISSED);
-            term.leader.propose(new CancelCommand.DismissIds(added, keptUntilMicros()));
+            // As long as an order would be kept. Part of the first step has passed already.
+            term.leader.propose(new CancelCommand.DismissIds(added, retentionMicros + ageStepMicros()));
         }
         term.tellWhenCommitted(caller, verdict(caller, places));
     }
@@ -112,9 +114,14 @@ public final class Dismissals {
                 && !EntryDeadline.mayHaveLostSince(history, term.wallMicros() - retentionMicros);
     }
 
-    /** At least as long as the repeat of an order that did enter is recognised. */
-    private long keptUntilMicros() {
-        long stepMicros = Math.max(1, retentionMicros / GENERATIONS);
-        return ((term.wallMicros() + retentionMicros) / stepMicros + 1) * stepMicros;
+    private void ageLater() {
+        term.after(ageStepMicros() * 1_000, () -> {
+            term.leader.propose(new CancelCommand.AgeDismissedIds(ageStepMicros()));
+            ageLater();
+        });
+    }
+
+    private long ageStepMicros() {
+        return Math.max(1_000_000, retentionMicros / AGE_STEPS);
     }
 }

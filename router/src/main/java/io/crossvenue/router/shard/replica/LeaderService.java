@@ -72,7 +72,7 @@ final class LeaderService {
         deskWait = new DeskWait(context, term, committed);
 
         orders.addTo(handlers);
-        new Dismissals(context, term, committed, lookup).addTo(handlers);
+        new Dismissals(context, term, committed, lookup).start(handlers);
         ContractChecks contracts = new ContractChecks(term, market);
         new DeskHandler(context, term, committed, desk, contracts, deskWait, confirmations).addTo(handlers);
         new CancelAllHandler(context, term).addTo(handlers);
