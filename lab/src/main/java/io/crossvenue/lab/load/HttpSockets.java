@@ -1,5 +1,7 @@
 package io.crossvenue.lab.load;
 
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.Epoll;
 import io.crossvenue.platform.Loop;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
@@ -23,6 +25,7 @@ final class HttpSockets {
     static final int MESSAGE_BYTES_MAX = 16 << 20;
     private static final int CONNECT_TIMEOUT_MS = 2_000;
 
+    private static final int LOOPBACK_ADDRESSES = 250;
     /** The JDK resumes no session that has no port. Traders share no TLS sessions, so each handshake must be whole. */
     private static final int NO_PORT = -1;
 
@@ -42,6 +45,18 @@ final class HttpSockets {
         this.bootstrap = bootstrap
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MS)
                 .remoteAddress(new InetSocketAddress(url.getHost(), url.getPort()));
+    }
+
+    /**
+     * On one Linux machine, makes each floor dial from a loopback address of its own. Thousands of traders with one address
+     * would use up its ports, and the kernel would search them all for each new connection.
+     */
+    void dialAsFloor(int floor) {
+        if (Epoll.isAvailable() && url.getHost().equals("127.0.0.1")) {
+            bootstrap
+                    .option(EpollChannelOption.IP_BIND_ADDRESS_NO_PORT, true)
+                    .localAddress("127.0.0." + (1 + floor % LOOPBACK_ADDRESSES), 0);
+        }
     }
 
     Loop loop() {

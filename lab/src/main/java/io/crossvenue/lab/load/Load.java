@@ -41,6 +41,7 @@ public final class Load implements AutoCloseable {
             Loop loop = host.newLoop("traders");
             RecordFile.Chunk lines = record.newChunk();
             RealDialer dialer = new RealDialer(host, loop, routers, keys, authority);
+            dialer.dialAsFloor(share.part());
             threads.add(new FloorThread(
                     loop, new TradingFloor(scenario, share, loop, dialer, new ClientRecord(lines)), lines));
         }

@@ -64,6 +64,11 @@ final class RealDialer implements Dialer {
                 .toList();
     }
 
+    /** See {@link HttpSockets#dialAsFloor}. */
+    void dialAsFloor(int floor) {
+        routers.forEach(router -> router.sockets.dialAsFloor(floor));
+    }
+
     @Override
     public TraderLine open(int trader, int router, TraderLine.Resume resume, TraderLine.Listener listener) {
         Remote remote = routers.get(router);
