@@ -65,14 +65,12 @@ record AdmittingTransport(
         own.configure(config, domainSocket, bootstrap);
     }
 
-    /** Netty's default lets queued tasks keep a loop from its sockets for a whole second. */
     @Override
     public EventLoopGroup eventLoopGroup(int type, int loops, ThreadFactory threads, int ioRatio) {
         return new MultiThreadIoEventLoopGroup(loops, threads, ioHandlerFactory()) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory io, Object... unused) {
-                return new SingleThreadIoEventLoop(
-                        this, executor, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), 1);
+                return new ApiEventLoop(this, executor, io);
             }
         };
     }

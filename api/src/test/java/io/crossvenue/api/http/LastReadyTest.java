@@ -19,9 +19,21 @@ class LastReadyTest {
     }
 
     @Test
-    void onlyAFloodSkipsTheWaitForTheCheck() {
+    void aFloodSkipsTheWaitForTheCheck() {
         assertThat(last.answer(true, () -> slowCheck)).isCompletedWithValue(READY);
         assertThat(last.answer(false, () -> slowCheck)).isNotDone();
+    }
+
+    @Test
+    void soDoesARouterWhoseLastCheckWasSlowUntilThatHasPassed() {
+        assertThat(last.answer(false, () -> slowCheck)).isNotDone();
+        nowNs += LastReady.SLOW_NS;
+        slowCheck.complete(READY);
+        assertThat(last.answer(false, CompletableFuture::new)).isCompletedWithValue(READY);
+
+        nowNs += LastReady.GOOD_FOR_NS;
+        findReady();
+        assertThat(last.answer(false, CompletableFuture::new)).isNotDone();
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.crossvenue.platform.real;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -72,11 +73,13 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Each is given only once. Its close is a task for its own loop, and a loop that is behind must not get one at every look. */
     private synchronized List<Channel> oldest(int count) {
         long nowNs = System.nanoTime();
         return waiting.entrySet().stream()
                 .filter(each -> nowNs - each.getValue().acceptedNs >= each.getValue().graceNs)
                 .limit(count)
+                .filter(each -> !each.getValue().dropped.getAndSet(true))
                 .map(Map.Entry::getKey)
                 .toList();
     }
@@ -94,6 +97,7 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
     /** A connection that has sent something may be in the middle of a handshake, and so gets longer. */
     private static final class Visitor extends ChannelInboundHandlerAdapter {
         final long acceptedNs = System.nanoTime();
+        final AtomicBoolean dropped = new AtomicBoolean();
         volatile long graceNs = SILENT_GRACE_NS;
 
         @Override

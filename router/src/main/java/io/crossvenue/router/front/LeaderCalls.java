@@ -200,6 +200,7 @@ final class LeaderCalls {
         } else if (notice instanceof Notice.Refused refused) {
             remove(call);
             call.unanswered--;
+            noteDelay(call, false);
             fail(call, refused.refusal());
         } else if (notice instanceof Notice.Shed) {
             remove(call);
@@ -208,10 +209,20 @@ final class LeaderCalls {
             turnAway((Call.Submit) call.envelope.call(), refusal -> fail(call, refusal));
         } else {
             remove(call);
-            if (call.isSubmit()) {
-                throttle.taken(loop.nowNs() - call.sinceNs, submits, loop.nowNs());
-            }
+            noteDelay(call, notice instanceof Notice.One one && one.changed());
             call.complete(notice);
+        }
+    }
+
+    private void noteDelay(Pending<?> call, boolean madeOrder) {
+        if (!call.isSubmit()) {
+            return;
+        }
+        long nowNs = loop.nowNs();
+        if (madeOrder) {
+            throttle.taken(nowNs - call.sinceNs, submits, nowNs);
+        } else {
+            throttle.madeNoOrder(nowNs - call.sinceNs, submits, nowNs);
         }
     }
 
@@ -241,6 +252,7 @@ final class LeaderCalls {
             LinkedReplica leader = links.leader();
             if (leader != null && call.envelope.call().droppable()) {
                 leader.abandon(call.envelope.id());
+                noteDelay(call, false);
             }
             fail(call, refusal);
         }

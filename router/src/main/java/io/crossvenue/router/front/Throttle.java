@@ -39,6 +39,9 @@ final class Throttle {
     /** Orders come fast at this many times the least rate. What a desk has saved up over an outage stays below it. */
     private static final int FAST = 3;
 
+    /** Answers this slow are close to leaving orders in doubt, so half of that pace is fast, and the least rate widens no window further. */
+    static final long VERY_SLOW_NS = 1_000 * Time.MILLIS;
+
     /** Each answer moves the window by this much, so it levels off where half of them have queued. */
     private static final double STEP = 0.1;
 
@@ -109,10 +112,17 @@ final class Throttle {
         boolean flooding = refusedShare > FLOODING_SHARE;
         if (queued <= 1) {
             window += flooding ? STEP : STEPS_MAX * STEP;
-        } else if ((flooding || slow) && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) tookNs)) {
+        } else if ((flooding || slow) && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) Math.min(tookNs, VERY_SLOW_NS))) {
             window -= Math.min(queued, STEPS_MAX) * STEP;
         } else {
             window += STEP;
+        }
+    }
+
+    /** A submit has ended without making an order. A repeat or a refusal can pass the queue, so only a slow one shows the delay. */
+    void madeNoOrder(long tookNs, int unanswered, long nowNs) {
+        if (tookNs >= JAMMED_NS) {
+            taken(tookNs, unanswered, nowNs);
         }
     }
 
@@ -123,7 +133,8 @@ final class Throttle {
         }
         slow = tookNs >= JAMMED_NS;
         long lastedNs = nowNs - slowSinceNs;
-        return slow && lastedNs >= JAM_LASTS_NS && (double) offeredWhileSlow >= FAST * leastPerNs * (double) lastedNs;
+        double fast = tookNs >= VERY_SLOW_NS ? FAST / 2.0 : FAST;
+        return slow && lastedNs >= JAM_LASTS_NS && (double) offeredWhileSlow >= fast * leastPerNs * (double) lastedNs;
     }
 
     boolean calm(long nowNs) {

@@ -96,6 +96,33 @@ class ThrottleTest {
         assertThat(lastRefusalMillis).isLessThan(32_000);
     }
 
+    /** Ten desks send each of twelve fronts 550 orders a second. This path takes 125, and its leader never sheds. */
+    @Test
+    void aPathThatFallsBehindAtAModeratePaceIsCutShortBeforeItsOrdersTimeOut() {
+        Deque<Long> sentMillis = new ArrayDeque<>();
+        long longestMillis = 0;
+        for (long millis = 0; millis < 40_000; millis++) {
+            long nowNs = millis * Time.MILLIS;
+            if (millis % 20 < 11 && throttle.admits("ann", sentMillis.size(), nowNs)) {
+                sentMillis.add(millis);
+            }
+            if (millis % 200 == 0) {
+                throttle.madeNoOrder(Time.MILLIS, sentMillis.size(), nowNs);
+            }
+            long tookMillis = sentMillis.isEmpty() ? 0 : millis - sentMillis.element();
+            if (tookMillis * Time.MILLIS > LeaderCalls.PATIENCE_NS) {
+                sentMillis.remove();
+                throttle.madeNoOrder(tookMillis * Time.MILLIS, sentMillis.size(), nowNs);
+            } else if (millis % 8 == 0 && tookMillis > 0) {
+                sentMillis.remove();
+                throttle.taken(tookMillis * Time.MILLIS, sentMillis.size(), nowNs);
+            }
+            longestMillis = millis < 15_000 ? 0 : Math.max(longestMillis, tookMillis);
+        }
+
+        assertThat(longestMillis).isLessThan(2_000);
+    }
+
     @Test
     void slowAnswersToADesksUsualOrdersAreNoFlood() {
         for (long millis = 0; millis < 10_000; millis += 5) {
