@@ -14,6 +14,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class Capacity {
     /** Of the connections, one in this many is kept for operators, and as many again for newcomers. */
     private static final int KEPT = 10;
+    /** More would stand empty, while the traders of a lost router found no room. */
+    private static final int KEPT_MAX = 500;
 
     private final Pool traders;
     private final Pool operators;
@@ -31,7 +33,7 @@ public final class Capacity {
     private final ByteBudget unreadAnswers;
 
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
-        int kept = Math.max(1, connectionsMax / KEPT);
+        int kept = Math.max(1, Math.min(KEPT_MAX, connectionsMax / KEPT));
         int shared = connectionsMax - 2 * kept;
         traders = new Pool("connections", shared, Math.max(1, shared / 2));
         operators = new Pool("operators' connections", kept, kept);

@@ -1,5 +1,6 @@
 package io.crossvenue.platform.real;
 
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Network {
     private static final int CONNECT_TIMEOUT_MS = 1_000;
+    /** Netty would accept one. On a loop whose turns are long, a crowd would then overflow the backlog and time out. */
+    private static final int ACCEPTS_PER_TURN = 1_000;
 
     @Override
     public Listener listen(Loop loop, Address address, Supplier<Connection.Handler> handlers) {
@@ -56,6 +59,7 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                 .group(owner.eventLoop(), inRotation(serving.keySet()))
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
+.option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false).maxMessagesPerRead(ACCEPTS_PER_TURN))
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel port) {

@@ -1,5 +1,8 @@
 package io.crossvenue.platform.real;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.ArrayList;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -76,6 +79,37 @@ class RealNetworkTest {
         assertThat(Arrays.mismatch(first.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(Arrays.mismatch(sender.bytes.toByteArray(), payload)).isEqualTo(-1);
         assertThat(first.closed).isNotDone();
+    }
+
+    @Test
+    void aCrowdThatCameDuringALongTurnIsAcceptedInTheNext() throws Exception {
+        int crowd = 100;
+        List<Socket> sockets = new ArrayList<>();
+        AtomicInteger accepted = new AtomicInteger();
+        CompletableFuture<Integer> acceptedInOneTurn = new CompletableFuture<>();
+        Address address = network.listen(server, ANY_PORT, () -> {
+                    accepted.incrementAndGet();
+                    server.execute(() -> acceptedInOneTurn.complete(accepted.get()));
+                    return new RecordingHandler();
+                })
+                .address();
+        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
+        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+        server.execute(() -> {
+            stalled.complete(true);
+            resumed.join();
+        });
+        stalled.get();
+
+        while (sockets.size() < crowd) {
+            sockets.add(new Socket(address.host(), address.port()));
+        }
+        resumed.complete(true);
+
+        assertThat(acceptedInOneTurn.get()).isEqualTo(crowd);
+        for (Socket socket : sockets) {
+            socket.close();
+        }
     }
 
     @Test
