@@ -1,27 +1,11 @@
 package io.crossvenue.api.http;
 
-import io.crossvenue.platform.real.HandshakeQueue;
-import io.crossvenue.platform.real.PendingConnections;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.ChannelFactory;
-import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoop;
-import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannel;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.channel.socket.DatagramChannel;
-import io.netty.util.concurrent.RejectedExecutionHandlers;
-import io.vertx.core.net.TcpConfig;
-import io.vertx.core.spi.transport.Transport;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Executor;
-import java.util.concurrent.ThreadFactory;
-import org.jspecify.annotations.Nullable;
-
 import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.concurrent.Executor;
+
 /**
  * An API thread's event loop, which finishes the work that it has before it reads more. Answers, stream messages and timers
  * are all tasks. Netty reads every ready socket in each turn and then gives tasks a fixed time, so with thousands of busy
@@ -31,21 +15,43 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
     /** For the tasks that tasks add. Netty's default would let them keep the loop from its sockets for a whole second. */
     private static final long FOLLOW_UPS_MILLIS = 1;
 
+    private static final int TASKS_BETWEEN_CLOCK_READS = 64;
+
     ApiEventLoop(IoEventLoopGroup group, Executor thread, IoHandlerFactory io) {
         super(group, thread, io, Integer.MAX_VALUE, RejectedExecutionHandlers.reject(), FOLLOW_UPS_MILLIS);
     }
 
-    /** The follow-ups of a long queue get as much time again as the queue took. */
+    /**
+     * The follow-ups of a long queue get as much time again as the queue took. Timers are looked at once in a turn, since
+     * requests are dated on the assumption that the sockets are read between two ticks of a timer.
+     */
     @Override
     protected boolean runAllTasks(long followUpsNs) {
-        long beganNs = System.nanoTime();
-        int queued = pendingTasks();
-        for (int left = queued; left > 0; left--) {
-            Runnable task = pollTask();
-            if (task != null) {
-                safeExecute(task);
-            }
+        long beganNs = ticker().nanoTime();
+        for (Runnable timer = pollScheduledTask(beganNs); timer != null; timer = pollScheduledTask(beganNs)) {
+            addTask(timer);
         }
-        return super.runAllTasks(followUpsNs + System.nanoTime() - beganNs) || queued > 0;
+        boolean any = hasTasks();
+        runTasks(pendingTasks());
+        long nowNs = ticker().nanoTime();
+        long untilNs = nowNs + followUpsNs + (nowNs - beganNs);
+        while (hasTasks() && ticker().nanoTime() - untilNs < 0) {
+            runTasks(TASKS_BETWEEN_CLOCK_READS);
+        }
+        afterRunningAllTasks();
+        if (any) {
+            updateLastExecutionTime();
+        }
+        return any;
+    }
+
+    private void runTasks(int most) {
+        for (int left = most; left > 0; left--) {
+            Runnable task = pollTask();
+            if (task == null) {
+                return;
+            }
+            safeExecute(task);
+        }
     }
 }

@@ -63,6 +63,23 @@ class ApiEventLoopTest {
         assertThat(done).succeedsWithin(1, TimeUnit.MINUTES);
     }
 
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void theSocketsAreReadBetweenTwoTicksOfATimer() {
+        CompletableFuture<Integer> readsBetween = new CompletableFuture<>();
+
+        loop.schedule(
+                () -> {
+                    int before = reads;
+                    loop.execute(() -> LockSupport.parkNanos(50_000));
+                    loop.schedule(() -> readsBetween.complete(reads - before), 0, TimeUnit.SECONDS);
+                },
+                0,
+                TimeUnit.SECONDS);
+
+        assertThat(readsBetween.join()).isPositive();
+    }
+
     private void repeatUntilRead(int wanted, CompletableFuture<Integer> done) {
         if (reads < wanted) {
             loop.execute(() -> repeatUntilRead(wanted, done));

@@ -189,8 +189,10 @@ final class LoadTrader implements TraderLine.Listener {
 
     /** Each move repeats every unanswered submit, which would feed an overload. So the more there are, the rarer. */
     private boolean mayMove() {
-        long unanswered =
-                clientOrders.values().stream().filter(ClientOrder::submitting).limit(STAY_MAX_MICROS / STAY_PER_SUBMIT_MICROS).count();
+        long unanswered = clientOrders.values().stream()
+                .filter(ClientOrder::submitting)
+                .limit(STAY_MAX_MICROS / STAY_PER_SUBMIT_MICROS)
+                .count();
         return floor.now() - dialledMicros >= Math.min(STAY_MAX_MICROS, unanswered * STAY_PER_SUBMIT_MICROS);
     }
 

@@ -1,6 +1,5 @@
 package io.crossvenue.platform.real;
 
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Connection;
 import io.crossvenue.platform.Loop;
@@ -18,6 +17,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultithreadEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.util.concurrent.ImmediateExecutor;
@@ -59,7 +59,11 @@ record NettyNetwork(@Nullable TlsContexts tls, Executor resolver) implements Net
                 .group(owner.eventLoop(), inRotation(serving.keySet()))
                 .channel(owner.usesEpoll() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
-.option(ChannelOption.RECVBUF_ALLOCATOR, new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false).maxMessagesPerRead(ACCEPTS_PER_TURN))
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_TURN))
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel port) {

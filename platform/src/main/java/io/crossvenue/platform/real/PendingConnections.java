@@ -1,6 +1,5 @@
 package io.crossvenue.platform.real;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,11 +8,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 
 /**
  * Bounds the connections on one port that have yet to show who they are, from the moment they are accepted. When it is
- * full the oldest are closed, so silent ones never keep a newcomer out. Each is first given a moment, during which the
+ * full those that have been silent longest are closed, so silent ones never keep a newcomer out. Each is first given a moment, during which the
  * port accepts nothing and newcomers wait in the kernel's backlog, where they take no files.
  *
  * <p>It goes in the pipeline of the listening channel. Any thread may call {@link #leave}.
@@ -21,8 +21,9 @@ import java.util.function.IntSupplier;
 @ChannelHandler.Sharable
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class PendingConnections extends ChannelInboundHandlerAdapter {
-    private static final long GRACE_NS = TimeUnit.MILLISECONDS.toNanos(500);
-    private static final long SILENT_GRACE_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long STEP_MILLIS = 50;
+    private static final int STEPS = 10;
+    private static final int SILENT_STEPS = 2;
     private static final long RECHECK_MILLIS = 2;
 
     /** One place in this many is cleared at a time. */
@@ -30,7 +31,7 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
 
     private final IntSupplier places;
 
-    /** Oldest first. One that is being closed stays until its file is free. */
+    /** The longest silent first. One that is being closed stays until its file is free. */
     private final Map<Channel, Visitor> waiting = new LinkedHashMap<>();
 
     public PendingConnections(IntSupplier places) {
@@ -75,9 +76,8 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
 
     /** Each is given only once. Its close is a task for its own loop, and a loop that is behind must not get one at every look. */
     private synchronized List<Channel> oldest(int count) {
-        long nowNs = System.nanoTime();
         return waiting.entrySet().stream()
-                .filter(each -> nowNs - each.getValue().acceptedNs >= each.getValue().graceNs)
+                .takeWhile(each -> each.getValue().hadItsMoment)
                 .limit(count)
                 .filter(each -> !each.getValue().dropped.getAndSet(true))
                 .map(Map.Entry::getKey)
@@ -94,17 +94,51 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** A connection that has sent something may be in the middle of a handshake, and so gets longer. */
-    private static final class Visitor extends ChannelInboundHandlerAdapter {
-        final long acceptedNs = System.nanoTime();
+    private synchronized void heard(Channel channel) {
+        Visitor visitor = waiting.remove(channel);
+        if (visitor != null) {
+            waiting.put(channel, visitor);
+        }
+    }
+
+    private synchronized boolean has(Channel channel) {
+        return waiting.containsKey(channel);
+    }
+
+    /**
+     * Counts a connection's moment in timers of its own loop, which reads its sockets between any two. So a loop that is
+     * behind does not make its connections look silent. One that has sent something may be in a handshake, and gets longer.
+     */
+    private final class Visitor extends ChannelInboundHandlerAdapter {
         final AtomicBoolean dropped = new AtomicBoolean();
-        volatile long graceNs = SILENT_GRACE_NS;
+        volatile boolean hadItsMoment;
+        private int stepsAllowed = SILENT_STEPS;
+        private int steps;
+
+        @Override
+        public void handlerAdded(ChannelHandlerContext context) {
+            stepLater(context.channel());
+        }
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
-            graceNs = GRACE_NS;
-            context.pipeline().remove(this);
+            stepsAllowed = STEPS;
+            if (has(context.channel())) {
+                heard(context.channel());
+            } else {
+                context.pipeline().remove(this);
+            }
             context.fireChannelRead(bytes);
+        }
+
+        private void stepLater(Channel channel) {
+            Runnable step = () -> {
+                hadItsMoment = ++steps >= stepsAllowed;
+                if (!hadItsMoment && has(channel)) {
+                    stepLater(channel);
+                }
+            };
+            channel.eventLoop().schedule(step, STEP_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
 }

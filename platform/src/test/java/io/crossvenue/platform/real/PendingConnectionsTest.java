@@ -2,54 +2,57 @@ package io.crossvenue.platform.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOutboundHandlerAdapter;
-import io.netty.channel.ChannelPromise;
-import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.SingleThreadEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
-import io.netty.channel.local.LocalChannel;
-import io.netty.channel.local.LocalIoHandler;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
+/** Each channel here has a loop and a clock of its own, which stand still until the test moves them. */
 class PendingConnectionsTest {
-    private final EmbeddedChannel port = new EmbeddedChannel(new PendingConnections(() -> 0));
+    private int places = 1;
+    private final EmbeddedChannel port = new EmbeddedChannel(new PendingConnections(() -> places));
 
     @Test
-    void aLoopThatIsBehindIsToldOnlyOnceToCloseAConnection() {
-        IoEventLoopGroup group = new MultiThreadIoEventLoopGroup(1, LocalIoHandler.newFactory());
-        SingleThreadEventLoop behind = (SingleThreadEventLoop) group.next();
-        LocalChannel connection = new LocalChannel();
-        behind.register(connection).syncUninterruptibly();
-        CompletableFuture<Boolean> stalled = new CompletableFuture<>();
-        CompletableFuture<Boolean> resumed = new CompletableFuture<>();
-        behind.execute(() -> {
-            stalled.complete(true);
-            resumed.join();
-        });
-        stalled.join();
-        port.pipeline().fireChannelRead(connection);
-        int before = behind.pendingTasks();
+    void aConnectionIsNotClosedAsSilentWhileItsLoopIsBehind() {
+        EmbeddedChannel first = accept();
+        accept();
 
-        while (behind.pendingTasks() == before) {
-            lookAgain();
-        }
-        lookAgain();
-        int closes = behind.pendingTasks() - before;
-        resumed.complete(true);
-        connection.closeFuture().syncUninterruptibly();
-        group.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        turns(first, 1, 10_000);
+        turns(port, 100, 100);
+        assertThat(first.isOpen()).isTrue();
 
-        assertThat(closes).isEqualTo(1);
+        turns(first, 1, 10_000);
+        turns(port, 1, 100);
+        assertThat(first.isOpen()).isFalse();
     }
 
-    private void lookAgain() {
-        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
-        port.advanceTimeBy(1, TimeUnit.SECONDS);
-        port.runScheduledPendingTasks();
+    @Test
+    void aHealthCheckThatKeepsAskingOutlastsANewerConnectionThatIsSilent() {
+        places = 2;
+        EmbeddedChannel probes = accept();
+        turns(probes, 20, 100);
+        EmbeddedChannel silent = accept();
+        probes.writeInbound("GET /v1/ready");
+        accept();
+
+        turns(port, 1, 100);
+        turns(silent, 2, 100);
+        turns(port, 1, 100);
+
+        assertThat(probes.isOpen()).isTrue();
+        assertThat(silent.isOpen()).isFalse();
+    }
+
+    private EmbeddedChannel accept() {
+        EmbeddedChannel connection = new EmbeddedChannel();
+        connection.freezeTime();
+        port.pipeline().fireChannelRead(connection);
+        return connection;
+    }
+
+    private static void turns(EmbeddedChannel channel, int count, long eachMillis) {
+        for (int turn = 0; turn < count; turn++) {
+            channel.advanceTimeBy(eachMillis, TimeUnit.MILLISECONDS);
+            channel.runScheduledPendingTasks();
+        }
     }
 }

@@ -112,7 +112,8 @@ final class Throttle {
         boolean flooding = refusedShare > FLOODING_SHARE;
         if (queued <= 1) {
             window += flooding ? STEP : STEPS_MAX * STEP;
-        } else if ((flooding || slow) && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) Math.min(tookNs, VERY_SLOW_NS))) {
+        } else if ((flooding || slow)
+                && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) Math.min(tookNs, VERY_SLOW_NS))) {
             window -= Math.min(queued, STEPS_MAX) * STEP;
         } else {
             window += STEP;
