@@ -28,19 +28,17 @@ import org.jspecify.annotations.Nullable;
  * its place in the queue is to that order. It changes nothing, and {@link SteppingAside} does the asking.
  */
 public final class Colleagues {
-    /** So many children step aside for nothing if the taker would otherwise fill less. */
-    private static final int FEW_CHILDREN = 20;
+    
 
     /** A larger crowd is asked in several goes, so that no log entry is too long. */
-    private static final int ASKED_AT_ONCE = 1_000;
+    static final int ASKED_AT_ONCE = 1_000;
 
     /** Each costs a whole split. A book of whole cents has fewer, and of more, an even sample is tried. */
     private static final int DEPTHS_TRIED_MAX = 100;
 
     /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 5_000;
-    /** What it costs to cancel and rest a child. */
-    private static final long CHILD_MICROS = 20_000;
+    
     /** How long a taker waits for confirmations, beyond the time that they should take. */
     private static final long WAIT_NS = 2_000 * Time.MILLIS;
 
@@ -206,7 +204,7 @@ public final class Colleagues {
         long waitNs =
                 taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
         boolean tooSlow = !passesOwn(book, count) && cancelsNs(book, count) >= waitNs;
-        long eachMicros = needed && count <= FEW_CHILDREN ? 0 : CHILD_MICROS;
+long eachMicros = aside.price.eachMicros(count, needed);
         long micros = 0;
         for (OwnLevel level : levels) {
             LevelLoss loss = losses.of(taker, book, level);

@@ -89,7 +89,7 @@ public final class Routing implements Decisions.Decider {
         refills = new Refills(proposals, liquidity);
         queued = new WaitingOrders(liquidity, scheduler, time);
         waits = new Waits(liquidity, scheduler, reserved, queued, time, events);
-        aside = new SteppingAside(proposals, liquidity, scheduler, events);
+        aside = new SteppingAside(proposals, liquidity, scheduler, time, events);
         closes = new YieldingCloses(proposals, liquidity, scheduler);
         caps = new VenueCaps(proposals, liquidity, closes);
         Offers offers = new Offers(caps, liquidity, scheduler);

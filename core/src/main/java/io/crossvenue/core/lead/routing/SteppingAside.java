@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.Time;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -25,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SteppingAside {
 
-    private final Proposals proposals;
+    final AsidePrice price;
+
+private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Consumer<RoutingEvent> events;
@@ -34,7 +37,9 @@ final class SteppingAside {
     /** Venues that the desk says cancel the resting order, and that have cancelled the new one instead. */
     private final Set<String> cancelNew = new HashSet<>();
 
-    SteppingAside(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler, Consumer<RoutingEvent> events) {
+private int askedInEarlierGoes;
+
+    SteppingAside(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler, Time time, Consumer<RoutingEvent> events) { price = new AsidePrice(time);
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
@@ -44,7 +49,8 @@ final class SteppingAside {
     /** @param way that of the leg that waits for the children. Without one, their venue cancels them. */
     void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
 
-        for (Own child : recall.children()) {
+        int before = leaving.size();
+for (Own child : recall.children()) {
 
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
@@ -60,7 +66,9 @@ final class SteppingAside {
                 liquidity.gateway(recall.book()).cancel(child.id());
             }
         }
-        proposals.propose(new OrderEdit.Annotate(
+        // A crowd that is asked in several goes is counted at the last, so that its taker does not give up half way.
+if (recall.children().size() < Colleagues.ASKED_AT_ONCE) { price.moved(leaving.size() - before + askedInEarlierGoes); askedInEarlierGoes = 0; } else { askedInEarlierGoes += leaving.size() - before; }
+proposals.propose(new OrderEdit.Annotate(
                 taker.number(),
                 "asked " + recall.children().size() + " of the desk's resting orders on "
                         + recall.book().venue() + " to step aside, to save "
