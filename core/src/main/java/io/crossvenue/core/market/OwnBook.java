@@ -81,7 +81,9 @@ public final class OwnBook {
         return resting == null ? null : resting.at(price);
     }
 
-    /** The {@link Book#bitOf bits} of the prices at which children rest. */
+    public int restingChildren(Side maker) { OwnLevels resting = levels[slot(maker, true)]; return resting == null ? 0 : resting.children(); }
+
+/** The {@link Book#bitOf bits} of the prices at which children rest. */
     public long restingPriceBits(Side maker) {
         OwnLevels resting = levels[slot(maker, true)];
         return resting == null ? 0 : resting.priceBits();
