@@ -31,7 +31,14 @@ public final class ContractQueue implements Book.Watcher {
     /** Claims run out and venues come back without any book changing, so orders that may gain are looked at this often. */
     private static final long ROUND_NS = 250 * Time.MILLIS;
 
-    /** A long queue is reviewed to its end less often: one order in this long, on average. */
+    /** Book changes are gathered for at least this long, so that a hot contract is not planned at the rate of its feed. */
+private static final long GATHER_NS = Time.MILLIS;
+/** They are gathered for longer once they bring more than one look in this time. No newer order can take first meanwhile. */
+private static final long LOOK_EACH_NS = 4 * Time.MILLIS;
+
+private static final long GATHER_MAX_NS = 25 * Time.MILLIS;
+
+/** A long queue is reviewed to its end less often: one order in this long, on average. */
     private static final long ROUND_EACH_NS = Time.MILLIS / 10;
 
     /** A book change is offered to the boldest orders until this many in a row pass it over. A round sees to the rest. */
@@ -67,7 +74,11 @@ public final class ContractQueue implements Book.Watcher {
     private int lowestSell = Dollars.ONE;
     private boolean watching;
     private Time.@Nullable Alarm round;
-    private Time.Alarm topUp = Time.Alarm.NONE;
+    private Time.@Nullable Alarm gathering;
+/** When the looks so far will have had their {@link #LOOK_EACH_NS}. */
+private long looksPaidNs;
+
+private Time.Alarm topUp = Time.Alarm.NONE;
     /** An order is being offered size in its turn, so nobody goes before it. */
     private boolean offering;
 
@@ -83,8 +94,7 @@ public final class ContractQueue implements Book.Watcher {
             Routing routing,
             Decisions decisions,
             Time time,
-            int shards,
-            Consumer<ContractQueue> changed) {}
+            int shards) {}
 
     private static final class Sides {
         final NavigableSet<Place> buys = new TreeSet<>();
@@ -111,7 +121,7 @@ public final class ContractQueue implements Book.Watcher {
 
     ContractQueue(String contract, Context context) {
         this.contract = contract;
-        this.context = context;
+        this.context = context; looksPaidNs = context.time.nowNs();
         PacedJobs reviews = context.decisions.reviews;
         PacedJobs sweeps = context.decisions.sweeps;
         attendFree = new OrderWalk<>(sweeps::run, free.both(), this::attend);
@@ -158,14 +168,13 @@ public final class ContractQueue implements Book.Watcher {
             watching = false;
             books().forEach(book -> book.watch(null));
         }
-        topUp.cancel();
-        if (round != null) {
+        topUp.cancel(); if (gathering != null) { gathering.cancel(); } if (round != null) {
             round.cancel();
         }
     }
 
     /** Offers what the books now show to the boldest orders. */
-    void review() {
+    private void review() {
         if (!posted.isEmpty()) {
             guardPosted.start();
         }
@@ -200,7 +209,10 @@ public final class ContractQueue implements Book.Watcher {
 
     @Override
     public void offered() {
-        context.changed.accept(this);
+        if (gathering == null) {
+long behindNs = looksPaidNs - context.time.nowNs() - GATHER_MAX_NS;
+gathering = context.time.after(Math.max(GATHER_NS, behindNs), () -> { gathering = null; review(); });
+}
         startRounds();
     }
 
@@ -305,7 +317,7 @@ public final class ContractQueue implements Book.Watcher {
         return false;
     }
 
-    private boolean reviewBriefly(Place place) {
+    private boolean reviewBriefly(Place place) { long nowNs = context.time.nowNs(); looksPaidNs = nowNs + Math.min(2 * GATHER_MAX_NS, Math.max(0, looksPaidNs - nowNs) + LOOK_EACH_NS);
         ChildRecalls.Review outcome = review(place, movesSinceRound >= MOVES_UNSPARING);
         if (outcome == ChildRecalls.Review.PASSED_OVER) {
             passes++;

@@ -20,8 +20,7 @@ import java.util.Set;
 
 /** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
 public final class RestingOrders implements PatientOrders {
-    /** Book changes are gathered for this long, so that a hot contract is not planned at the rate of its feed. */
-    private static final long GATHER_NS = Time.MILLIS;
+    
 
     private final Liquidity liquidity;
     private final ContractQueue.Context context;
@@ -29,14 +28,14 @@ public final class RestingOrders implements PatientOrders {
     private final Expiries expiries;
     private final Map<String, ContractQueue> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
-    private final Set<ContractQueue> changed = new LinkedHashSet<>();
+    
     private boolean started;
 
     public RestingOrders(
             Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time, int shards) {
         this.liquidity = liquidity;
         this.time = time;
-        context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, shards, this::markChanged);
+        context = new ContractQueue.Context(proposals, liquidity, routing, decisions, time, shards);
         expiries = new Expiries(proposals, liquidity, time, decisions, routing.recalls::distance);
     }
 
@@ -99,12 +98,5 @@ public final class RestingOrders implements PatientOrders {
         return queue;
     }
 
-    private void markChanged(ContractQueue queue) {
-        if (changed.add(queue) && changed.size() == 1) {
-            time.after(GATHER_NS, () -> {
-                changed.forEach(ContractQueue::review);
-                changed.clear();
-            });
-        }
-    }
+    
 }

@@ -58,14 +58,19 @@ public final class ChildEnds {
         if (!child.intent().resting()) {
             reserved.takerPassed(order, child.venue());
         }
-        boolean asked = aside.left(child.id()) || liquidity.gateway(child).cancelling(child.id());
+        boolean steppedAside = aside.left(child.id());
+boolean asked = steppedAside || liquidity.gateway(child).cancelling(child.id());
         if (ChildEffects.stoppedAtOwn(child)) {
             aside.cancelledTheNewOrder(child.venue());
         } else if (child.reason().equals(INVALID)) {
             learnTerms(order, child, liquidity.bookOf(order, child));
         }
         if (!order.isFinal()) {
-            inform(order, scheduler.workOf(order), child, asked, when.venueMicros());
+            OrderWork work = scheduler.workOf(order);
+if (steppedAside && work.move == null) {
+// Had the books shown anything worth taking, the child would have moved for it.
+work.sizeWithoutOffer += child.intent().size() - child.filled(); }
+inform(order, work, child, asked, when.venueMicros());
         }
     }
 

@@ -256,8 +256,7 @@ public final class ChildRecalls {
         }
         if (!hasOffer(order)) {
             return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
-        } else if (order.free() > 0) {
-            return Review.HAS_FREE_SIZE;
+        } else if (order.free() > 0) { scheduler.workOf(order).sizeWithoutOffer = 0; return Review.HAS_FREE_SIZE;
         }
         return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
     }

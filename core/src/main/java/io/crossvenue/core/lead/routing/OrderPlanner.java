@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.routing;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -56,7 +57,9 @@ final class OrderPlanner {
 
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {
-        TakingPlan takes = takes(order, taker);
+        PlanStep.Wait pause = taker.size() <= taker.work().sizeWithoutOffer ? pause(order, taker, taker.size()) : null;
+if (pause != null) { return List.of(pause); }
+TakingPlan takes = takes(order, taker);
         List<PlanStep> steps = new ArrayList<>(refills.overdue(order, taker, takes) ? List.of() : takes.steps);
         long waiting = 0;
         long going = 0;
@@ -135,17 +138,20 @@ final class OrderPlanner {
 
     /** For the size of a standing order that has nothing to take. */
     private void restOrWait(Order order, Taker taker, long size, List<PlanStep> steps) {
-        long asideNs = reserved.standsAsideNs(order, taker.work());
-        if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
-            steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, TAKER_AGE_NS));
-        } else if (recalls.regrouping(order, taker.work())) {
-            steps.add(new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000));
-        } else if (asideNs > 0) {
-            steps.add(new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs));
-        } else {
-            rest(order, taker, size, steps);
-        }
-    }
+        PlanStep.Wait pause = pause(order, taker, size);
+if (pause == null) { rest(order, taker, size, steps); } else { steps.add(pause); }
+}
+
+/** What a standing order waits for before it rests, if anything. */
+private PlanStep.@Nullable Wait pause(Order order, Taker taker, long size) {
+if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
+return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, TAKER_AGE_NS);
+} else if (recalls.regrouping(order, taker.work())) {
+return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000);
+}
+long asideNs = reserved.standsAsideNs(order, taker.work());
+return asideNs > 0 ? new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs) : null;
+}
 
     private void rest(Order order, Taker taker, long wanted, List<PlanStep> steps) {
         Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);
