@@ -81,9 +81,7 @@ public final class OwnBook {
         return resting == null ? null : resting.at(price);
     }
 
-    public int restingChildren(Side maker) { OwnLevels resting = levels[slot(maker, true)]; return resting == null ? 0 : resting.children(); }
-
-/** The {@link Book#bitOf bits} of the prices at which children rest. */
+    /** The {@link Book#bitOf bits} of the prices at which children rest. */
     public long restingPriceBits(Side maker) {
         OwnLevels resting = levels[slot(maker, true)];
         return resting == null ? 0 : resting.priceBits();

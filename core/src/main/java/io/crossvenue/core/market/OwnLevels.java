@@ -14,8 +14,6 @@ final class OwnLevels {
     /** Each level's price as a cost to the other side, so that they ascend. A search then touches no level. */
     private int[] keys = new int[2];
 
-private int children;
-
     OwnLevels(Side side) {
         this.side = side;
     }
@@ -28,9 +26,7 @@ private int children;
         return levels.stream().mapToLong(OwnLevel::total).sum();
     }
 
-    int children() { return children; }
-
-int boldestPrice() {
+    int boldestPrice() {
         return key(keys[0]);
     }
 
@@ -66,13 +62,14 @@ int boldestPrice() {
             keys[index] = key(child.price());
             levels.add(index, new OwnLevel(child.price()));
         }
-        OwnLevel level = levels.get(index); children -= level.count(); level.put(child, size); children += level.count();
+        levels.get(index).put(child, size);
     }
 
     void remove(Own child) {
         int index = indexOf(child.price());
         if (index >= 0) {
-            OwnLevel level = levels.get(index); children -= level.count(); level.remove(child); children += level.count(); if (level.count() == 0) {
+            levels.get(index).remove(child);
+            if (levels.get(index).count() == 0) {
                 levels.remove(index);
                 System.arraycopy(keys, index + 1, keys, index, levels.size() - index);
             }

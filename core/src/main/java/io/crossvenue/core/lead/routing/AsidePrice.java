@@ -9,7 +9,7 @@ import io.crossvenue.core.Time;
  */
 final class AsidePrice {
     /** So many children are no crowd. Their price never rises, and is 0 for a taker that needs them to go. */
-    static final int FEW_CHILDREN = 20;
+    private static final int FEW_CHILDREN = 20;
 
     private static final long CHILD_MICROS = 20_000;
 

@@ -28,10 +28,7 @@ public final class RestingPlacement {
     /** The desk's takers must get past a resting child. A venue where that is already so is worth this much more. */
     private static final long ALREADY_BLOCKED_MICROS = 30_000;
 
-    /** A crowd is dear to move aside. If it keeps to one venue, the desk's takers have all the others. */
-private static final long CROWDED_MICROS = Long.getLong("crowd", 60_000);
-
-private static final int CENT = Dollars.ONE / 100;
+    private static final int CENT = Dollars.ONE / 100;
 
     private final Liquidity liquidity;
 
@@ -58,12 +55,12 @@ private static final int CENT = Dollars.ONE / 100;
      */
     public @Nullable Place place(Order order, long size, Predicate<Book> usable) {
         Place best = null;
-        long bestLead = Long.MIN_VALUE; Book crowded = mostCrowded(order);
+        long bestLead = Long.MIN_VALUE;
         for (Book book : liquidity.books(order)) {
             int price = usable.test(book) && size >= liquidity.rules(book).minRestingSize()
                     ? boldestPrice(order, book, size)
                     : 0;
-            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(order.terms(), book, price) + (book.equals(crowded) ? CROWDED_MICROS : 0);
+            long lead = price == 0 ? Long.MIN_VALUE : leadMicros(order.terms(), book, price);
             if (lead > bestLead) {
                 best = new Place(book, price, size);
                 bestLead = lead;
@@ -74,17 +71,7 @@ private static final int CENT = Dollars.ONE / 100;
                 : best;
     }
 
-    /** The book where most of the desk's children rest on the order's side, or null if none has more than a few. */
-private @Nullable Book mostCrowded(Order order) {
-Book crowded = null; int most = AsidePrice.FEW_CHILDREN;
-for (Book book : liquidity.books(order)) {
-int children = liquidity.own(book).restingChildren(order.terms().yesSide());
-if (children > most) { crowded = book; most = children; }
-}
-return crowded;
-}
-
-/** Why {@link #place} found none. */
+    /** Why {@link #place} found none. */
     public Hold whyUnplaced(Order order, Predicate<Book> usable) {
         List<Book> listed = liquidity.books(order).stream()
                 .filter(book -> book.state() != Book.State.UNLISTED)
