@@ -14,7 +14,7 @@ final class AsidePrice {
     private static final long CHILD_MICROS = 20_000;
 
     /** The rate that a shard can afford. The price doubles for each second by which the moves are ahead of it. */
-    private static final long CHILDREN_PER_SEC = 100;
+    private static final long CHILDREN_PER_SEC = 250;
 
     private static final long SECOND_NS = 1_000 * Time.MILLIS;
     private static final long AHEAD_MAX_NS = 12 * SECOND_NS;

@@ -60,7 +60,7 @@ final class OrderPlanner {
         PlanStep.Wait pause = taker.size() <= taker.work().sizeWithoutOffer ? pause(order, taker, taker.size()) : null;
 if (pause != null) { return List.of(pause); }
 TakingPlan takes = takes(order, taker);
-        List<PlanStep> steps = new ArrayList<>(refills.overdue(order, taker, takes) ? List.of() : takes.steps);
+        List<PlanStep> steps = new ArrayList<>(refills.overdue(order, taker, takes) || recalls.shouldReturn(order, taker, takes.choice.offers()) ? List.of() : takes.steps);
         long waiting = 0;
         long going = 0;
         for (PlanStep step : steps) {
