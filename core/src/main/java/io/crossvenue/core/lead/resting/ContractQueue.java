@@ -20,7 +20,6 @@ import io.crossvenue.core.order.Side;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,13 +31,13 @@ public final class ContractQueue implements Book.Watcher {
     private static final long ROUND_NS = 250 * Time.MILLIS;
 
     /** Book changes are gathered for at least this long, so that a hot contract is not planned at the rate of its feed. */
-private static final long GATHER_NS = Time.MILLIS;
-/** They are gathered for longer once they bring more than one look in this time. No newer order can take first meanwhile. */
-private static final long LOOK_EACH_NS = 4 * Time.MILLIS;
+    private static final long GATHER_NS = Time.MILLIS;
+    /** They are gathered for longer once they bring more than one look in this time. No newer order can take first meanwhile. */
+    private static final long LOOK_EACH_NS = 4 * Time.MILLIS;
 
-private static final long GATHER_MAX_NS = 25 * Time.MILLIS;
+    private static final long GATHER_MAX_NS = 25 * Time.MILLIS;
 
-/** A long queue is reviewed to its end less often: one order in this long, on average. */
+    /** A long queue is reviewed to its end less often: one order in this long, on average. */
     private static final long ROUND_EACH_NS = Time.MILLIS / 10;
 
     /** A book change is offered to the boldest orders until this many in a row pass it over. A round sees to the rest. */
@@ -75,10 +74,10 @@ private static final long GATHER_MAX_NS = 25 * Time.MILLIS;
     private boolean watching;
     private Time.@Nullable Alarm round;
     private Time.@Nullable Alarm gathering;
-/** When the looks so far will have had their {@link #LOOK_EACH_NS}. */
-private long looksPaidNs;
+    /** When the looks so far will have had their {@link #LOOK_EACH_NS}. */
+    private long looksPaidNs;
 
-private Time.Alarm topUp = Time.Alarm.NONE;
+    private Time.Alarm topUp = Time.Alarm.NONE;
     /** An order is being offered size in its turn, so nobody goes before it. */
     private boolean offering;
 
@@ -89,12 +88,7 @@ private Time.Alarm topUp = Time.Alarm.NONE;
 
     /** What all of a leader's queues share. */
     record Context(
-            Proposals proposals,
-            Liquidity liquidity,
-            Routing routing,
-            Decisions decisions,
-            Time time,
-            int shards) {}
+            Proposals proposals, Liquidity liquidity, Routing routing, Decisions decisions, Time time, int shards) {}
 
     private static final class Sides {
         final NavigableSet<Place> buys = new TreeSet<>();
@@ -121,7 +115,8 @@ private Time.Alarm topUp = Time.Alarm.NONE;
 
     ContractQueue(String contract, Context context) {
         this.contract = contract;
-        this.context = context; looksPaidNs = context.time.nowNs();
+        this.context = context;
+        looksPaidNs = context.time.nowNs();
         PacedJobs reviews = context.decisions.reviews;
         PacedJobs sweeps = context.decisions.sweeps;
         attendFree = new OrderWalk<>(sweeps::run, free.both(), this::attend);
@@ -168,7 +163,11 @@ private Time.Alarm topUp = Time.Alarm.NONE;
             watching = false;
             books().forEach(book -> book.watch(null));
         }
-        topUp.cancel(); if (gathering != null) { gathering.cancel(); } if (round != null) {
+        topUp.cancel();
+        if (gathering != null) {
+            gathering.cancel();
+        }
+        if (round != null) {
             round.cancel();
         }
     }
@@ -210,9 +209,12 @@ private Time.Alarm topUp = Time.Alarm.NONE;
     @Override
     public void offered() {
         if (gathering == null) {
-long behindNs = looksPaidNs - context.time.nowNs() - GATHER_MAX_NS;
-gathering = context.time.after(Math.max(GATHER_NS, behindNs), () -> { gathering = null; review(); });
-}
+            long behindNs = looksPaidNs - context.time.nowNs() - GATHER_MAX_NS;
+            gathering = context.time.after(Math.max(GATHER_NS, behindNs), () -> {
+                gathering = null;
+                review();
+            });
+        }
         startRounds();
     }
 
@@ -317,7 +319,9 @@ gathering = context.time.after(Math.max(GATHER_NS, behindNs), () -> { gathering 
         return false;
     }
 
-    private boolean reviewBriefly(Place place) { long nowNs = context.time.nowNs(); looksPaidNs = nowNs + Math.min(2 * GATHER_MAX_NS, Math.max(0, looksPaidNs - nowNs) + LOOK_EACH_NS);
+    private boolean reviewBriefly(Place place) {
+        long nowNs = context.time.nowNs();
+        looksPaidNs = nowNs + Math.min(2 * GATHER_MAX_NS, Math.max(0, looksPaidNs - nowNs) + LOOK_EACH_NS);
         ChildRecalls.Review outcome = review(place, movesSinceRound >= MOVES_UNSPARING);
         if (outcome == ChildRecalls.Review.PASSED_OVER) {
             passes++;

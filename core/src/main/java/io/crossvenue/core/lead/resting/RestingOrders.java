@@ -13,14 +13,11 @@ import io.crossvenue.core.order.Order;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 
 /** Keeps an eye on the books for orders that wait for size, and on the clock for their expiry. */
 public final class RestingOrders implements PatientOrders {
-    
 
     private final Liquidity liquidity;
     private final ContractQueue.Context context;
@@ -28,7 +25,7 @@ public final class RestingOrders implements PatientOrders {
     private final Expiries expiries;
     private final Map<String, ContractQueue> contracts = new LinkedHashMap<>();
     private final Map<Long, Place> places = new HashMap<>();
-    
+
     private boolean started;
 
     public RestingOrders(
@@ -97,6 +94,4 @@ public final class RestingOrders implements PatientOrders {
         }
         return queue;
     }
-
-    
 }

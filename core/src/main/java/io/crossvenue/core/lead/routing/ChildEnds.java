@@ -59,7 +59,7 @@ public final class ChildEnds {
             reserved.takerPassed(order, child.venue());
         }
         boolean steppedAside = aside.left(child.id());
-boolean asked = steppedAside || liquidity.gateway(child).cancelling(child.id());
+        boolean asked = steppedAside || liquidity.gateway(child).cancelling(child.id());
         if (ChildEffects.stoppedAtOwn(child)) {
             aside.cancelledTheNewOrder(child.venue());
         } else if (child.reason().equals(INVALID)) {
@@ -67,10 +67,11 @@ boolean asked = steppedAside || liquidity.gateway(child).cancelling(child.id());
         }
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
-if (steppedAside && work.move == null) {
-// Had the books shown anything worth taking, the child would have moved for it.
-work.sizeWithoutOffer += child.intent().size() - child.filled(); }
-inform(order, work, child, asked, when.venueMicros());
+            if (steppedAside && work.move == null) {
+                // Had the books shown anything worth taking, the child would have moved for it.
+                work.sizeWithoutOffer += child.intent().size() - child.filled();
+            }
+            inform(order, work, child, asked, when.venueMicros());
         }
     }
 

@@ -34,8 +34,8 @@ import java.util.function.Predicate;
 public final class ChildRecalls {
     /** A resting child gives up its place in the queue only for this share of its size or more. */
     private static final int MOVE_SHARE_DIVISOR = 20;
-/** And for this share while many of its contract's orders are moving. */
-private static final int CROWD_SHARE_DIVISOR = 2;
+    /** And for this share while many of its contract's orders are moving. */
+    private static final int CROWD_SHARE_DIVISOR = 2;
 
     /** A child rests this long before it is moved to a better price, and as long again for each so many before it. */
     private static final long DWELL_MICROS = 500_000;
@@ -258,7 +258,9 @@ private static final int CROWD_SHARE_DIVISOR = 2;
         }
         if (!hasOffer(order)) {
             return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
-        } else if (order.free() > 0) { scheduler.workOf(order).sizeWithoutOffer = 0; return Review.HAS_FREE_SIZE;
+        } else if (order.free() > 0) {
+            scheduler.workOf(order).sizeWithoutOffer = 0;
+            return Review.HAS_FREE_SIZE;
         }
         return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
     }
@@ -321,7 +323,9 @@ private static final int CROWD_SHARE_DIVISOR = 2;
     }
 
     private boolean move(Order order, OrderWork work, boolean sparing) {
-        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR; for (Child child : order.unsettledChildren()) { if (child.state() != ChildState.WORKING
+        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
+        for (Child child : order.unsettledChildren()) {
+            if (child.state() != ChildState.WORKING
                     || !child.intent().resting()
                     || (sparing && !liquidity.gateway(child).hasRoomToSpare())
                     || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
@@ -335,7 +339,8 @@ private static final int CROWD_SHARE_DIVISOR = 2;
                     .map(offer -> offers.inAllRounds(taker, offer))
                     .toList();
             List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
-            if (Offer.size(legs) * divisor >= child.atRisk() && worthMoving(order, work, child, legs)
+            if (Offer.size(legs) * divisor >= child.atRisk()
+                    && worthMoving(order, work, child, legs)
                     && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
 
@@ -353,24 +358,35 @@ private static final int CROWD_SHARE_DIVISOR = 2;
     private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
         long taken = Offer.size(legs);
         long left = child.atRisk() - taken;
-        return taken > 0 && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
+        return taken > 0
+                && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
                 && (left <= taken || resting.place(order, left, book -> scheduler.usable(order, work, book)) != null);
     }
 
     /** Whether an order that has left its place should go back, since the offers are too small to have moved it. */
-boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
-OrderWork work = taker.work();
-if (work.reserved == null || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) { return false; }
-long size = 0;
-for (Offer offer : offered) { size += offers.inAllRounds(taker, offer).size(); }
-return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
-}
+    boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
+        OrderWork work = taker.work();
+        if (work.reserved == null || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
+            return false;
+        }
+        long size = 0;
+        for (Offer offer : offered) {
+            size += offers.inAllRounds(taker, offer).size();
+        }
+        return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
+    }
 
-private boolean canRest(Order order, OrderWork work, long size) {
-return order.hold() == null && resting.place(order, size, book -> scheduler.usable(order, work, book) && liquidity.gateway(book).expiry().mayRest(order, false)) != null;
-}
+    private boolean canRest(Order order, OrderWork work, long size) {
+        return order.hold() == null
+                && resting.place(
+                                order,
+                                size,
+                                book -> scheduler.usable(order, work, book)
+                                        && liquidity.gateway(book).expiry().mayRest(order, false))
+                        != null;
+    }
 
-private void improve(Order order, OrderWork work, Child child) {
+    private void improve(Order order, OrderWork work, Child child) {
         RestingPlacement.Price price = resting.price(order, child, book -> scheduler.usable(order, work, book));
 
         boolean amended = child.createdAtMicros() <= work.amendedAtMicros && work.amendmentChildren > 0;

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * its place in the queue is to that order. It changes nothing, and {@link SteppingAside} does the asking.
  */
 public final class Colleagues {
-    
 
     /** A larger crowd is asked in several goes, so that no log entry is too long. */
     static final int ASKED_AT_ONCE = 1_000;
@@ -38,7 +37,7 @@ public final class Colleagues {
 
     /** What a contract is worth to an order that would otherwise not fill it, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 5_000;
-    
+
     /** How long a taker waits for confirmations, beyond the time that they should take. */
     private static final long WAIT_NS = 2_000 * Time.MILLIS;
 
@@ -204,7 +203,7 @@ public final class Colleagues {
         long waitNs =
                 taker.work().waiting.inVainAt(book.venue()) ? 0 : taker.time().asideNs();
         boolean tooSlow = !passesOwn(book, count) && cancelsNs(book, count) >= waitNs;
-long eachMicros = aside.price.eachMicros(count, needed);
+        long eachMicros = aside.price.eachMicros(count, needed);
         long micros = 0;
         for (OwnLevel level : levels) {
             LevelLoss loss = losses.of(taker, book, level);

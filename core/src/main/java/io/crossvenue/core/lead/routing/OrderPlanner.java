@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -12,6 +11,7 @@ import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Plans what an order does with its free size: take, ask colleagues aside, wait, rest or stop. It changes nothing. */
 final class OrderPlanner {
@@ -58,9 +58,14 @@ final class OrderPlanner {
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {
         PlanStep.Wait pause = taker.size() <= taker.work().sizeWithoutOffer ? pause(order, taker, taker.size()) : null;
-if (pause != null) { return List.of(pause); }
-TakingPlan takes = takes(order, taker);
-        List<PlanStep> steps = new ArrayList<>(refills.overdue(order, taker, takes) || recalls.shouldReturn(order, taker, takes.choice.offers()) ? List.of() : takes.steps);
+        if (pause != null) {
+            return List.of(pause);
+        }
+        TakingPlan takes = takes(order, taker);
+        List<PlanStep> steps = new ArrayList<>(
+                refills.overdue(order, taker, takes) || recalls.shouldReturn(order, taker, takes.choice.offers())
+                        ? List.of()
+                        : takes.steps);
         long waiting = 0;
         long going = 0;
         for (PlanStep step : steps) {
@@ -139,19 +144,23 @@ TakingPlan takes = takes(order, taker);
     /** For the size of a standing order that has nothing to take. */
     private void restOrWait(Order order, Taker taker, long size, List<PlanStep> steps) {
         PlanStep.Wait pause = pause(order, taker, size);
-if (pause == null) { rest(order, taker, size, steps); } else { steps.add(pause); }
-}
+        if (pause == null) {
+            rest(order, taker, size, steps);
+        } else {
+            steps.add(pause);
+        }
+    }
 
-/** What a standing order waits for before it rests, if anything. */
-private PlanStep.@Nullable Wait pause(Order order, Taker taker, long size) {
-if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
-return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, TAKER_AGE_NS);
-} else if (recalls.regrouping(order, taker.work())) {
-return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000);
-}
-long asideNs = reserved.standsAsideNs(order, taker.work());
-return asideNs > 0 ? new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs) : null;
-}
+    /** What a standing order waits for before it rests, if anything. */
+    private PlanStep.@Nullable Wait pause(Order order, Taker taker, long size) {
+        if (order.unsettledChildren().stream().anyMatch(this::youngTaker)) {
+            return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, TAKER_AGE_NS);
+        } else if (recalls.regrouping(order, taker.work())) {
+            return new PlanStep.Wait(PlanStep.Reason.OWN_CHILDREN, size, ChildRecalls.REGROUP_MICROS * 1_000);
+        }
+        long asideNs = reserved.standsAsideNs(order, taker.work());
+        return asideNs > 0 ? new PlanStep.Wait(PlanStep.Reason.TAKER_PASSING, size, asideNs) : null;
+    }
 
     private void rest(Order order, Taker taker, long wanted, List<PlanStep> steps) {
         Predicate<Book> open = book -> scheduler.usable(order, taker.work(), book);

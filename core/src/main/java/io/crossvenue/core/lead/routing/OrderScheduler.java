@@ -87,15 +87,20 @@ public final class OrderScheduler {
     }
 
     /** Call it after each decision. It drops an alarm that the decision did not ask for again. */
-void decided(OrderWork work) {
-if (!work.alarmWanted && work.dueNs != OrderWork.NEVER) { work.dueNs = OrderWork.NEVER; work.alarm.cancel(); }
-work.alarmWanted = false;
-}
+    void decided(OrderWork work) {
+        if (!work.alarmWanted && work.dueNs != OrderWork.NEVER) {
+            work.dueNs = OrderWork.NEVER;
+            work.alarm.cancel();
+        }
+        work.alarmWanted = false;
+    }
 
-/** Only the earliest time is kept, so each decision must ask again for all that it still needs. */
+    /** Only the earliest time is kept, so each decision must ask again for all that it still needs. */
     void later(Order order, OrderWork work, long delayNs) {
         long dueNs = time.nowNs() + delayNs;
-        long number = order.number(); work.alarmWanted = true; if (work.dueNs == OrderWork.NEVER || dueNs - work.dueNs < 0) {
+        long number = order.number();
+        work.alarmWanted = true;
+        if (work.dueNs == OrderWork.NEVER || dueNs - work.dueNs < 0) {
             work.dueNs = dueNs;
             work.alarm.cancel();
             work.alarm = time.after(delayNs, () -> {

@@ -28,9 +28,9 @@ public final class OrderWork {
     /** Set while its resting child is coming back to take size elsewhere. */
     ChildRecalls.@Nullable Move move;
     /** How much of a standing order is known to have found nothing to take. It is 0 again once the order is offered size. */
-long sizeWithoutOffer;
+    long sizeWithoutOffer;
 
-/** The price at which it last rested, which the desk's other side may not cross until it is back. */
+    /** The price at which it last rested, which the desk's other side may not cross until it is back. */
     public @Nullable Own reserved;
     /** The venue where it last rested. */
     public String reservedVenue = "";
@@ -50,8 +50,8 @@ long sizeWithoutOffer;
     long unplacedSinceNs = NEVER;
     long dueNs = NEVER;
     Time.Alarm alarm = Time.Alarm.NONE;
-/** Whether the decision at hand has asked for the alarm. */
-boolean alarmWanted;
+    /** Whether the decision at hand has asked for the alarm. */
+    boolean alarmWanted;
 
     private final long beganNs;
 

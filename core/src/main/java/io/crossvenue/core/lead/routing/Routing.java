@@ -131,7 +131,8 @@ public final class Routing implements Decisions.Decider {
     public void amended(Order order) {
         if (!order.isFinal()) {
             OrderWork work = scheduler.workOf(order);
-            work.amendedAtMicros = proposals.atMicros(); work.sizeWithoutOffer = 0;
+            work.amendedAtMicros = proposals.atMicros();
+            work.sizeWithoutOffer = 0;
             work.amendmentChildren = liquidity.books(order).size() + 1;
             if (order.atChildCap()) {
                 proposals.propose(new OrderEdit.RaiseChildCap(order.number(), ""));
@@ -190,7 +191,8 @@ public final class Routing implements Decisions.Decider {
             OrderWork work = scheduler.workOf(order);
             allowance.renew(order);
             List<PlanStep.Wait> planned = tend(proposals.order(number), work);
-            waits.renew(proposals.order(number), work, planned); scheduler.decided(work);
+            waits.renew(proposals.order(number), work, planned);
+            scheduler.decided(work);
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {

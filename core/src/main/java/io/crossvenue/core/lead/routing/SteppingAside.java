@@ -1,7 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.Time;
 import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.ledger.OrderEdit;
@@ -28,7 +28,7 @@ final class SteppingAside {
 
     final AsidePrice price;
 
-private final Proposals proposals;
+    private final Proposals proposals;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
     private final Consumer<RoutingEvent> events;
@@ -37,9 +37,15 @@ private final Proposals proposals;
     /** Venues that the desk says cancel the resting order, and that have cancelled the new one instead. */
     private final Set<String> cancelNew = new HashSet<>();
 
-private int askedInEarlierGoes;
+    private int askedInEarlierGoes;
 
-    SteppingAside(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler, Time time, Consumer<RoutingEvent> events) { price = new AsidePrice(time);
+    SteppingAside(
+            Proposals proposals,
+            Liquidity liquidity,
+            OrderScheduler scheduler,
+            Time time,
+            Consumer<RoutingEvent> events) {
+        price = new AsidePrice(time);
         this.proposals = proposals;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
@@ -50,7 +56,7 @@ private int askedInEarlierGoes;
     void ask(Order taker, PlanStep.Recall recall, Waiting.@Nullable Way way) {
 
         int before = leaving.size();
-for (Own child : recall.children()) {
+        for (Own child : recall.children()) {
 
             if (leaving.putIfAbsent(child.id(), new ArrayList<>(1)) == null) {
                 events.accept(RoutingEvent.STEPPED_ASIDE);
@@ -67,8 +73,13 @@ for (Own child : recall.children()) {
             }
         }
         // A crowd that is asked in several goes is counted at the last, so that its taker does not give up half way.
-if (recall.children().size() < Colleagues.ASKED_AT_ONCE) { price.moved(leaving.size() - before + askedInEarlierGoes); askedInEarlierGoes = 0; } else { askedInEarlierGoes += leaving.size() - before; }
-proposals.propose(new OrderEdit.Annotate(
+        if (recall.children().size() < Colleagues.ASKED_AT_ONCE) {
+            price.moved(leaving.size() - before + askedInEarlierGoes);
+            askedInEarlierGoes = 0;
+        } else {
+            askedInEarlierGoes += leaving.size() - before;
+        }
+        proposals.propose(new OrderEdit.Annotate(
                 taker.number(),
                 "asked " + recall.children().size() + " of the desk's resting orders on "
                         + recall.book().venue() + " to step aside, to save "

@@ -94,8 +94,12 @@ final class Waits {
     void renew(Order order, OrderWork work, List<PlanStep.Wait> waits) {
         Waiting waiting = work.waiting;
         List<PlanStep.Wait> watched = new ArrayList<>(0);
-        boolean doubts = false; work.sizeWithoutOffer = 0; for (PlanStep.Wait wait : waits) {
-if (wait.reason() == PlanStep.Reason.OWN_CHILDREN || wait.reason() == PlanStep.Reason.TAKER_PASSING) { work.sizeWithoutOffer += wait.size(); }
+        boolean doubts = false;
+        work.sizeWithoutOffer = 0;
+        for (PlanStep.Wait wait : waits) {
+            if (wait.reason() == PlanStep.Reason.OWN_CHILDREN || wait.reason() == PlanStep.Reason.TAKER_PASSING) {
+                work.sizeWithoutOffer += wait.size();
+            }
             if (begin(order, work, wait)) {
                 watched.add(wait);
             }
