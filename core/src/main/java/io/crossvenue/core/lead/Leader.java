@@ -419,7 +419,7 @@ public final class Leader {
             restingOrders.follow(order);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
-            ahead().orders().closing(order.key()).forEach(other -> decisions.attend(other.number()));
+            routing.changed(order);
             decisions.attend(order.number());
         }
 

@@ -2,7 +2,9 @@ package io.crossvenue.core.lead;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
+import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
@@ -23,6 +25,7 @@ import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,6 +106,29 @@ class ClosingTest {
 
         assertThat(sizesOut(later)).containsExactly(50_00L);
         assertThat(sizesOut(close)).containsExactly(10_00L);
+    }
+
+    @Test
+    void twoOrdersThatWaitForACloseDoNotWakeEachOtherThroughAnEarlierOne() {
+        restingCloseOf60();
+        hold("second", "B", 30);
+        shard.a.shows(true, 4_000, 30);
+        shard.a.shows(true, 3_900, 30);
+        shard.b.shows(true, 4_500, 30);
+        shard.leader.submit(new OrderKey("U", "C", "claims"), sell(30, 3_000, TimeInForce.IOC, false), TestShard.NEW);
+        shard.commit();
+        shard.b.shows(true, 4_500, 20);
+        shard.submit(sell(100, 3_000, TimeInForce.IOC, true));
+        shard.submit(onlyOnA(sell(30, 3_000, TimeInForce.IOC, false)));
+        long last = shard.submit(onlyOnA(sell(30, 3_000, TimeInForce.IOC, false)));
+        shard.events.clear();
+
+        assertTimeoutPreemptively(Duration.ofSeconds(20), () -> shard.waitMillis(10));
+
+        assertThat(shard.events).filteredOn(RoutingEvent.ORDER_PLANNED::equals).hasSizeLessThan(100);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.waitMillis(5);
+        assertThat(sizesOut(last)).containsExactly(30_00L);
     }
 
     @Test

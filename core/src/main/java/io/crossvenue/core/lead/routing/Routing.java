@@ -155,6 +155,11 @@ public final class Routing implements Decisions.Decider {
         return recalls.cancelledWithRoomToSpare(number);
     }
 
+    /** Call it after each change to an order. */
+    public void changed(Order order) {
+        closes.changed(order);
+    }
+
     /** Takes over an open order, once every open child of the desk is known. */
     public void inherit(Order order) {
         reserved.inherit(order);
@@ -166,7 +171,6 @@ public final class Routing implements Decisions.Decider {
         if (order == null) {
             return;
         }
-        closes.deciding(order);
         Command swept = proposals.ledger().kills().stopOf(order);
         if (swept != null) {
             proposals.propose(swept);
@@ -192,12 +196,14 @@ public final class Routing implements Decisions.Decider {
             allowance.renew(order);
             List<PlanStep.Wait> planned = tend(proposals.order(number), work);
             waits.renew(proposals.order(number), work, planned);
+            closes.decided(proposals.order(number), planned);
             scheduler.decided(work);
         }
         OrderWork finished = proposals.order(number).isFinal() ? scheduler.remove(number) : null;
         if (finished != null) {
             waits.lift(order, finished.waiting, true);
             waits.renew(order, finished, List.of());
+            closes.decided(proposals.order(number), List.of());
             refills.finished(proposals.order(number));
             recalls.finished(order, finished);
             reserved.release(order, finished);

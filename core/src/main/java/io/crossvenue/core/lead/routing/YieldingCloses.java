@@ -70,18 +70,30 @@ final class YieldingCloses {
         return steps;
     }
 
-    /** Call it before each decision. An ordinary order's wait lasts only until then. */
-    void deciding(Order order) {
+    /**
+     * Wakes those whom a change of this order may help. A mere decision must wake nobody: a waiting order's plan can have an
+     * earlier close decided first, so two waiting orders would wake each other for ever.
+     */
+    void changed(Order order) {
+        proposals.ledger().orders().closing(order.key()).forEach(close -> scheduler.now(close.number()));
+        if (order.terms().options().reduceOnly()) {
+            waitingBeside(order.key()).keySet().forEach(scheduler::now);
+        }
+    }
+
+    /** Call it after each decision. An order keeps its share until then, since its plan can have an earlier close decided first. */
+    void decided(Order order, List<PlanStep.Wait> waits) {
         Map<Long, Map<String, Long>> waiting = waitingBeside(order.key());
         if (waiting.isEmpty()) {
             return;
         }
         if (order.terms().options().reduceOnly()) {
-            List.copyOf(waiting.keySet()).forEach(scheduler::now);
             if (!order.isFinal()) {
                 scheduler.later(order, scheduler.workOf(order), LOOK_NS);
             }
-        } else if (waiting.remove(order.number()) != null && waiting.isEmpty()) {
+        } else if (waits.stream().noneMatch(wait -> wait.reason() == PlanStep.Reason.CLOSE_LEAVING)
+                && waiting.remove(order.number()) != null
+                && waiting.isEmpty()) {
             wantedByVenue.remove(order.key().withoutId());
         }
     }
