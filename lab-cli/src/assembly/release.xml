@@ -59,7 +59,9 @@
         <include>sample-adapter/src/**</include>
         <include>sample-adapter/trial/**</include>
         <include>scenarios/**</include>
+        <!-- The manual links to these specifications. -->
         <include>venue-fix/src/main/resources/feed.xml</include>
+        <include>*/src/main/java/**/package-info.java</include>
       </includes>
       <!-- What init may have made from the example. -->
       <excludes>

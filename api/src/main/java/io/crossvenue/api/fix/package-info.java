@@ -2,5 +2,90 @@
  * The traders' FIX 4.4 port. It turns each request into calls on the router's front, and keeps a session's checkpoint
  * in the cluster so that any router can continue it. It builds on {@code session}, {@code request} and {@code report},
  * in that order, and does not use the HTTP port.
+ *
+ * <p>{@code docs/fix.md} has what a trader must know. The rest of this comment specifies the rare cases.
+ *
+ * <h2>Logons</h2>
+ *
+ * <p>Without MessageEncoding, answers are in UTF-8 until the engine sends text that is not. Text that ISO-8859-1 cannot
+ * hold, such as an id given over HTTP, always travels as UTF-8.
+ *
+ * <p>After a second Logon has taken a session over, any request but a cancel may get the first connection logged out.
+ * That connection can cancel the second one's orders only by OrderID.
+ *
+ * <p>A first Logon at a router that has not heard from a shard since it started gets all the trader's kept orders on
+ * that shard once it is back, with PossResend = Y.
+ *
+ * <p>To keep its numbers under 100 times the engine's, the router sends a TestRequest after about 100 messages for each
+ * that it receives. A Logout behind a gap waits up to 10 s for it, because a cancel may be in it.
+ *
+ * <h2>Fields</h2>
+ *
+ * <p>These are taken only with the values that every order has: Currency and SettlCurrency {@code USD}, HandlInst 1 or
+ * 2, SettlType 0, PriceType 2, and LocateReqd and ForexReq {@code N}. PositionEffect {@code O} is taken too.
+ * Descriptions of the instrument are ignored, and not checked. The routing fields (50, 57, 115, 116, 128, 129 and 142
+ * to 145) come back reversed. A mass status or trade capture request for an unknown Symbol is refused.
+ *
+ * <p>A fill's or correction's ExecID is the child's id, a colon and the venue's own id. On a Restated report,
+ * ExecRestatementReason (378) is 5 if the quantity fell, and otherwise 99. The status that answers a resent order bears
+ * the order's latest ClOrdID.
+ *
+ * <h2>The order of requests</h2>
+ *
+ * <p>If a request is refused, its ClOrdID goes on naming the order until the engine answers the TestRequest that
+ * follows the refusal.
+ *
+ * <p>A cancel that has waited half a second, even in a long replay, passes unanswered replacements. An order that is
+ * still Pending New is then not tried again.
+ *
+ * <p>If SendingTime has no milliseconds, or OrigClOrdID does not name the last amendment, a replacement can be refused
+ * within 2 s of an amendment from elsewhere, or just after the engine's clock is set back. A replacement that seems
+ * over 50 ms old can wait half a second for the answer to a TestRequest, which shows whether it is.
+ *
+ * <h2>Unknown ClOrdIDs</h2>
+ *
+ * <p>An unknown ClOrdID gets BusinessMessageReject reason 1, in place of OrdStatus 8, if this connection refused it. It
+ * also does if the trader has an open order on the Symbol, unless this connection first sent that order and the trader
+ * has used no other SenderCompID.
+ *
+ * <p>It gets reason 0 if it names a request whose order was not found, or if no order has it since a loss of history.
+ * The engine should then give the OrderID.
+ *
+ * <h2>Replays</h2>
+ *
+ * <p>A report counts as read once the engine answers, within 2 s, the TestRequest that follows it. A report from a
+ * merged span may show an earlier ClOrdID or OrigClOrdID, and a Replaced may show a later time.
+ *
+ * <p>A replayed cancel takes effect even if it once got reason 4. If it names a refused request, the router asks for
+ * that one again too, and for a chain of up to 100 of them. After a reset, the engine must resend both or give the
+ * OrderID.
+ *
+ * <p>A replayed order is also rejected as stale when the router cannot tell whether it was refused before. That is so
+ * if it is older than the session's last 256 refusals or a Logon with a cursor, or if your last connection began with a
+ * reset or a cursor and its router crashed.
+ *
+ * <h2>A lost shard</h2>
+ *
+ * <p>A router that has had no leader in reach for 10 s logs its sessions out. So does one that has lost one shard for
+ * that long, again at 30 s, at 90 s and so on, and it shuts its port for 3 s each time. If it has lost shard 0, it
+ * waits until another router says that it can open a session. Until then its sessions can still trade on the other
+ * shards, but hear nothing of shard 0 until it is back.
+ *
+ * <h2>Further bounds</h2>
+ *
+ * <ul>
+ *   <li><b>A session's unanswered requests:</b> 2,000, or 10,000 if resent. Without shard 0, 4,000 for orders and
+ *       replacements on other shards. Cancels are never refused: with 10,000 unanswered, the router stops reading for a
+ *       while. Reason 4, or 0 if resent. If that cannot be saved, no answer, and a Logout once shard 0 is in reach.
+ *   <li><b>Reports kept for a ResendRequest:</b> 64 KiB. Logout; the next Logon recovers them.
+ *   <li><b>Time to answer a ResendRequest:</b> 10 s without progress. Logout.
+ *   <li><b>One trader's cancels from closed connections, waiting for a leader:</b> 20,000 on each API thread. Left to
+ *       the engine's replay.
+ *   <li><b>A connection's refused replacements and cancels, or a trader's open orders on a shard:</b> 1,000. An unknown
+ *       ClOrdID always gets reason 1.
+ *   <li><b>ClOrdIDs of one order's old replacements that do not count up one by one:</b> 10,000. A number that a rising
+ *       counter then skips counts as used on that order.
+ *   <li><b>One trader's unanswered mass cancels, on one API thread:</b> 10,000. Reason 4.
+ * </ul>
  */
 package io.crossvenue.api.fix;

@@ -1,5 +1,98 @@
 /**
  * Checks a run against the promises, and works out its figures. It reads only the run's records. It may use no other
  * package of the project, so that it cannot share a bug with the router.
+ *
+ * <h2>Violations</h2>
+ *
+ * <ul>
+ *   <li><b>{@code overfill}:</b> An order filled more than its size.
+ *   <li><b>{@code duplicate-child}, {@code bad-child-id}:</b> A child reached venues twice, or its id is malformed.
+ *   <li><b>{@code limit-broken}, {@code wrong-side-or-contract}:</b> A fill was worse than the limit, net of its fee,
+ *       or a child differs from its parent.
+ *   <li><b>{@code filled-decreased}, {@code final-changed}, {@code ahead-of-venues}:</b> A report went backwards,
+ *       changed a final order's state, size, prices or fees, or showed more than had filled.
+ *   <li><b>{@code desk-crossed}:</b> One of the desk's bids rested at or above one of its offers, on any venues.
+ *   <li><b>{@code final-total}, {@code final-status}, {@code fill-after-final}, {@code open-child}:</b> An order's
+ *       size, prices or fees disagree with the venues', or its end came while a child could still trade.
+ *   <li><b>{@code fill-after-expiry}:</b> A child filled after its order's {@code expireAt} or {@code workForMs}, with
+ *       no excuse.
+ *   <li><b>{@code wrong-position}, {@code positions-unread}:</b> At the end, a trader's position, cash or fees differ
+ *       from the venues' records, or no router gave them. The answers are in {@code positions.jsonl}.
+ *   <li><b>{@code closed-past-zero}:</b> A {@code reduceOnly} order closed more than its trader held on a venue. A bust
+ *       counts once the router has had a second to act on it, or ten to hear of it.
+ *   <li><b>{@code price-passed-over}:</b> An {@code ioc} order paid more, or filled less, while a better price stood on
+ *       a venue that it never tried.
+ *   <li><b>{@code correction-missed}, {@code correction-invented}:</b> A trader had not heard of a correction after 10
+ *       s, or heard of one that no venue made.
+ *   <li><b>{@code not-final}, {@code late-final}, {@code order-denied}:</b> An acknowledged order never ended or ended
+ *       late, with no excuse, or was later unknown to a router.
+ *   <li><b>{@code orphan}, {@code refused-yet-saved}:</b> An order exists that no submit explains, or whose submit was
+ *       refused.
+ *   <li><b>{@code key-has-two-orders}, {@code order-has-two-keys}:</b> A repeat made a second order, or two submits got
+ *       one id.
+ *   <li><b>{@code bad-record}, {@code vacuous}:</b> A line is malformed, or nothing was acknowledged or filled.
+ * </ul>
+ *
+ * <p>If a child was settled by hand, its order may fill after its end. The child must still end, and the order's size,
+ * prices and fees after corrections must match the venues'. Prices are compared to a millionth of a dollar for each
+ * contract. FIX gives no total of fees after a correction, so those are compared only over HTTP and in the simulator.
+ *
+ * <h2>Excuses</h2>
+ *
+ * <p>An order is due to end when its time is up, its trader cancels it, or it has all filled. Time after that, and the
+ * time from an expiry to a fill, must be explained by the venues' or the simulator's records. No router's word counts.
+ *
+ * <ul>
+ *   <li><b>A venue was cut off, stalled or halted, or refused messages under a lowered limit:</b> That time and 3 s
+ *       more, for orders that used the venue.
+ *   <li><b>A venue held a child or a cancel that it had read:</b> That time.
+ *   <li><b>A venue refused a cancel, or kept back a reply:</b> A second and a round trip. A reply that was kept back
+ *       explains only a late end.
+ *   <li><b>A venue took a fifth of the queries that a shard may send it:</b> A late end, for a second more.
+ *   <li><b>A {@code none} venue was asked about a child that it did not have:</b> A pause, until the child arrives. If
+ *       its cancel came first, also a fill in the next second and round trip, or while the venue is short of queries.
+ *   <li><b>In the simulator: a router's fault began or ended:</b> 3 s, but not 750 ms in which the shard sent new
+ *       orders to that venue.
+ *   <li><b>In the simulator: the shard had no majority, or a slow clock and no majority of right ones:</b> That time
+ *       and 3 s more.
+ *   <li><b>In the simulator: a router was paused, or cut off from the venue:</b> The late arrival in that time of a
+ *       child that left before the expiry.
+ * </ul>
+ *
+ * <p>A fill that its venue could have been told to refuse has no excuse unless a majority of the clocks has been slow:
+ * one at rest where {@code expiry} is kept, or on arrival at a {@code deadline} or {@code exact} venue. Only slow
+ * clocks excuse a resting child that got no cancel while its shard sent that venue new orders in three whole seconds.
+ *
+ * <ul>
+ *   <li><b>Before a late fill:</b> One hop, sync and handoff. 750 ms in which the shard sent that venue new orders.
+ *   <li><b>Before a late end:</b> 3 s. 10 s in which the shard acknowledged new orders.
+ * </ul>
+ *
+ * <p>A real machine can stall without any record of it, so there only time in which the shard was seen at work counts.
+ *
+ * <h2>The best price</h2>
+ *
+ * <p>Venues record how long each best price stood, for the eight busiest contracts. A price counts against an order if
+ * it stood from before the feed's lag until the order's end, and the order left size unfilled or lost 5 cents beyond
+ * its {@code payForSpeed}. Each dearer child is judged by the moment at which it left, and this much of the size does
+ * not count:
+ *
+ * <ul>
+ *   <li>What another order took, or had a child out for whose claim had not lapsed.
+ *   <li>What earlier orders that could take the price had yet to send anywhere, since they may have held it, less any
+ *       cheaper size that was surely theirs to hold. An order that ends short must have waited for that size until its
+ *       time was up.
+ *   <li>What stood behind one of the desk's orders. All the size that has left the level since that order joined may
+ *       have been in front of it.
+ *   <li>What the order filled as cheaply after it had waited there for a colleague, a standing claim, a feed or a
+ *       silent venue.
+ * </ul>
+ *
+ * <p>An order with {@code workForMs: 0} is not judged, and nor is a time near a fault, a kill switch or the venue's
+ * message limit. Size that was out with a child until the other venue could no longer be reached counts as filled at
+ * that child's price. If the order ended short, the child must have been its first on that venue, or held up. A lost
+ * child is out for a round trip on an {@code ordered} venue, and for two and the status lag on a {@code deadline} one.
+ * After a vague reject, a child is out until a query could answer. Only the simulator knows all of those, so real runs
+ * are not judged. {@code BestSplitTest} compares whole splits with a search of every one.
  */
 package io.crossvenue.lab.audit;

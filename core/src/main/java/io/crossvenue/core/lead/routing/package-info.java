@@ -1,5 +1,117 @@
 /**
  * Decides what one order does next: take size, rest, fetch a child back, wait or stop. It reads the books through
  * {@code liquidity}, acts only by proposing commands, and keeps the desk's bids from reaching its own offers.
+ *
+ * <p>{@code docs/routing.md} explains routing to traders. The rest of this comment gives the exact rules.
+ *
+ * <h2>Taking</h2>
+ *
+ * <p>Size is free unless it is claimed or is the desk's own. A venue whose part of a split is under its least size gets
+ * that size or nothing, whichever is better. What is left of an order goes only where it fits the venue's step of size.
+ * If no venue takes its fraction, the whole contracts go on without it. An offer between two ticks is reached from the
+ * next tick.
+ *
+ * <p>A child has the price of its dearest level. So a last fraction or a fee's rounding takes it to a dearer level only
+ * if that saves more than the whole child could lose there.
+ *
+ * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
+ * only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32
+ * are enough. A quote shows only the first of them.
+ *
+ * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
+ * took to return. If it can expect to win as much as six of the desk's usual orders, it waits 500 ms, or ten round
+ * trips if they take longer. Twice the win is worth four times the wait. The leader learns from earlier orders what
+ * they are worth, and how quickly size comes back. An order that finds all the size claimed waits for a few round
+ * trips.
+ *
+ * <p>An {@code ioc} order leaves a venue alone after three rejected or lost children in a row. Such children do not
+ * count against an order's cap on children. A {@code deadline} venue gets three more tries if the children missed their
+ * deadlines, since the router chose those. A deadline allows for a commit and a trip. Each allowance doubles when it
+ * proves too short, and covers the whole delay if that happens twice in a row. It comes down after eight quick
+ * children, since a lost child holds its size until its deadline.
+ *
+ * <p>A feed can show an offer that nobody can trade with. An order that goes back to a price and finds nothing again
+ * takes the next best. It leaves that price out until a second after its last miss.
+ *
+ * <p>From 256 children on, and at every 32nd amendment, an order drops all but the last 32 children that ended
+ * unfilled. It keeps those that filled something, as far as memory allows.
+ *
+ * <h2>Resting</h2>
+ *
+ * <p>A resting child is cancelled if it breaks its order's terms, or to do better: for example, to take free size of at
+ * least a twentieth of its own. It rests again once less than that is left. After eight moves in a contract, smaller
+ * size than half of a child's own waits for the next round, which comes four times a second.
+ *
+ * <p>Before an order takes, older orders that rest or wait under {@code workForMs} are offered that size, boldest
+ * first. The newer order goes ahead once eight of them have passed it over, or while 256 of the shard's orders are
+ * already moving.
+ *
+ * <p>While a venue's feed is broken, a {@code postOnly} order stays short of that venue's last price. If the router has
+ * not seen its book since starting, the order only joins the best price on its own side. Switching the venue off lifts
+ * both.
+ *
+ * <h2>Waiting</h2>
+ *
+ * <ul>
+ *   <li><b>Is claimed by a child, and has shrunk, so that the feed may show that trade already:</b> That child is
+ *       answered, or the feed has passed its arrival. A late acknowledgement holds nobody up. 2 s.
+ *   <li><b>Is claimed by a child that may have overtaken the order's own, or found better size on its way:</b> The
+ *       same. 2 s.
+ *   <li><b>May be the desk's own:</b> The feed shows that the desk's child has come or gone. 2 s.
+ *   <li><b>Was on a venue whose feed has just broken:</b> The feed has sent a new book, or the other venues' prices
+ *       have moved. 2 s from its last word.
+ *   <li><b>Is on a venue that is out of messages:</b> The venue can take a child. The order's time.
+ *   <li><b>Is on a venue that is logging on:</b> The venue can take a child. 2 s from a lost session, while the order
+ *       has over 2 s more to wait; or 2.5 s under a new leader.
+ *   <li><b>Is on a venue that has ignored 20 messages for 100 ms:</b> The venue answers. 5 s of silence.
+ * </ul>
+ *
+ * <p>A share keeps what it will take from later orders, but not from earlier ones. If that size goes, it chooses again
+ * before any later order takes. An {@code ioc} order stops waiting 500 ms before its time is up, and a {@code gtd}
+ * order 2 s before its expiry, but neither before half of its time has gone. It then takes the best that there is. A
+ * wait for something that may never come ends sooner, by the time that the other venues would need for all the orders
+ * that wait: a round trip, and their share of the message limit. An order doubts only the children that were out when
+ * it began to wait, and then sends a child to find out. It stops waiting once the market has moved so far that as much
+ * again would leave it nothing. It takes a nearer venue's price before that of a far one where it has missed or the
+ * price has moved, if the answer could come too late for another round, or if it has missed on a far venue while the
+ * market moved away.
+ *
+ * <p>No more orders wait for a venue than its configured message limit can serve in their time, oldest first. The
+ * others take the next best price at once. An {@code ioc} order that has nothing else to take goes on waiting, however
+ * long the queue is, and also for size that another order's waiting share may yet give up. Without {@code workForMs},
+ * it ends 100 ms before its time is up.
+ *
+ * <p>A quote counts the size on a venue that the order would wait for, and leaves out the size that is in doubt.
+ *
+ * <h2>Paying for speed</h2>
+ *
+ * <p>A venue is slow if its recent round trips take 25 ms longer than twice those of the quickest venue with an offer.
+ * Size behind a colleague needs two trips. An order that pays for speed still waits for size that no other venue has,
+ * but its price comes off the worth of each contract that has yet to come back. {@code paidForSpeed} goes by the prices
+ * that the books showed when each child was planned.
+ *
+ * <h2>Colleagues</h2>
+ *
+ * <p>A colleague's resting child hides only the size behind it. Size that was at its price first is taken as usual, on
+ * a venue with a rule against self-trades. Should that size go just before the taker arrives, the rule keeps the two
+ * from trading.
+ *
+ * <p>While a child steps aside, the taker takes what is in front of it. The child's loss counts as 2 cents, plus a
+ * tenth of a cent for each contract that goes behind another firm's that it was ahead of. A remainder that is too small
+ * to rest again counts $1 for each contract. It then stays open as {@code below-min-size}, and may still take.
+ *
+ * <p>More than 20 children at once are a crowd, and a shard can afford to move 250 of a crowd's children a second. For
+ * each second by which it is ahead of that rate, the 2 cents for such a child doubles.
+ *
+ * <p>A taker passes a child that has gone unacknowledged for a second, if its venue does not find it or shows nothing
+ * at its price. Should that child still arrive, the venue's own rule keeps the two from trading. On a venue with no
+ * such rule, the size behind that child stays hidden until an operator settles it.
+ *
+ * <p>Any number of children step aside, if their venue's message limit lets the cancels through within the taker's
+ * time. Near its end, that is half of what it has left. The taker waits up to 2 s longer than that should take, and the
+ * resting order up to 250 ms.
+ *
+ * <p>Neither these moves nor amendments count against the cap on children. A child rests for half a second before it
+ * moves nearer its limit by itself, and for up to 5 s if its order has had many children.
  */
 package io.crossvenue.core.lead.routing;
