@@ -29,9 +29,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class ShardReads implements OrderStream.Source {
     static final int WINDOW = 32;
+    /** Thousands of streams move at once in an overload, just when round trips are long, and their traders hear nothing meanwhile. */
+    static final int CATCH_UPS_MAX = 512;
+    /** Fewer go at a time if their pages would have more orders than this in all, to judge by the last ones. */
+    private static final int CATCH_UP_ORDERS = 16_000;
+    /** The newest page's weight in that judgement. */
+    private static final double WEIGHT = 0.1;
+
 
     /** For a read that must see all that was committed before it began. */
     static final long CONFIRMED = -1;
+
+    private static final int STREAMS_FOR_A_QUIET_WORD = 50;
+    private static final int QUIET_WORDS_SKIPPED_MAX = 9;
 
     private final Loop loop;
     private final int shard;
@@ -46,6 +56,7 @@ final class ShardReads implements OrderStream.Source {
     private final Set<Query<?>> timed = new LinkedHashSet<>();
 
     private Set<Read> unconfirmed = new LinkedHashSet<>();
+    private int quietWords;
     private boolean confirming;
     private boolean checking;
 
@@ -62,7 +73,18 @@ final class ShardReads implements OrderStream.Source {
 
     private static final class Window {
         final Set<Read> waiting = new LinkedHashSet<>();
+        final boolean ofCatchUps;
         int unanswered;
+        double ordersInAPage;
+
+        Window(Class<?> kind) {
+            ofCatchUps = kind == Call.Follow.class;
+        }
+
+        boolean hasRoom() {
+            return unanswered < WINDOW
+                    || (ofCatchUps && unanswered < CATCH_UPS_MAX && unanswered * ordersInAPage < CATCH_UP_ORDERS);
+        }
     }
 
     private abstract class Read {
@@ -81,7 +103,7 @@ final class ShardReads implements OrderStream.Source {
 
         Read(String by, Call query, long version) {
             this.by = by;
-            window = windows.computeIfAbsent(query.getClass(), kind -> new Window());
+            window = windows.computeIfAbsent(query.getClass(), Window::new);
             call = new Call.Read(version, checkedAt, query);
         }
 
@@ -185,6 +207,9 @@ final class ShardReads implements OrderStream.Source {
         if (read == null) {
             return false;
         }
+        if (read.inWindow && notice instanceof Notice.Changes page) {
+            read.window.ordersInAPage += WEIGHT * (page.orders().size() - read.window.ordersInAPage);
+        }
         leaveWindow(read);
         if (notice instanceof Notice.Refused refused) {
             end(read);
@@ -196,7 +221,12 @@ final class ShardReads implements OrderStream.Source {
         return true;
     }
 
+    /** This only moves cursors on, and visits every stream. So the more streams there are, the more seldom they hear it. */
     void quietThrough(long version) {
+        if (++quietWords <= Math.min(QUIET_WORDS_SKIPPED_MAX, sent.size() / STREAMS_FOR_A_QUIET_WORD)) {
+            return;
+        }
+        quietWords = 0;
         for (Read read : sent.values()) {
             if (read instanceof Following following && !read.inWindow) {
                 following.follower.quietThrough(version);
@@ -262,7 +292,7 @@ final class ShardReads implements OrderStream.Source {
     }
 
     private void pump(Window window) {
-        while (window.unanswered < WINDOW && !window.waiting.isEmpty()) {
+        while (window.hasRoom() && !window.waiting.isEmpty()) {
             Read read = window.waiting.iterator().next();
             LinkedReplica target = target(read);
             if (target == null) {

@@ -119,6 +119,16 @@ class ShardClientTest {
     }
 
     @Test
+    void hundredsOfStreamsMoveInOneRoundTrip() {
+        IntStream.range(0, ShardReads.CATCH_UPS_MAX + 10).forEach(each -> stream());
+
+        own.silent = true;
+        run(700);
+
+        assertThat(third.taken()).hasSize(ShardReads.CATCH_UPS_MAX);
+    }
+
+    @Test
     void aReadIsTakenFromASilentReplicaToAnother() {
         own.silent = true;
         CompletableFuture<Notice> answer = client.reads.read("", BOOK, 0, Function.identity());
