@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead.liquidity;
 
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -25,6 +26,10 @@ public final class MarketMemory {
     private final Liquidity liquidity;
     private final Time time;
     private long passes;
+    private long wholeThrough;
+    private @Nullable Desk followed;
+    /** Between refreshes, a pass visits only these, unless the desk has changed. */
+    private List<String> unlogged = new ArrayList<>();
 
     public MarketMemory(Proposals proposals, Liquidity liquidity, Time time) {
         this.proposals = proposals;
@@ -45,23 +50,24 @@ public final class MarketMemory {
     public void start() {
         time.after(PASS_EVERY_NS, () -> {
             boolean refresh = ++passes % PASSES_PER_REFRESH == 0;
-            Iterator<Contract> contracts = proposals.ledger().desk().contracts().iterator();
+            Desk desk = proposals.ledger().desk();
+            // The books follow the desk a moment later, so the pass after a change is whole too.
+            wholeThrough = desk.equals(followed) ? wholeThrough : passes + 1;
+            Iterator<String> contracts = refresh || passes <= wholeThrough
+                    ? desk.contracts().stream().map(Contract::name).iterator()
+                    : unlogged.iterator();
+            followed = desk;
+            unlogged = new ArrayList<>();
             time.inSlices(() -> step(contracts, refresh));
         });
     }
 
-    private boolean step(Iterator<Contract> contracts, boolean refresh) {
+    private boolean step(Iterator<String> contracts, boolean refresh) {
         List<LastMarket> moved = new ArrayList<>();
         for (int taken = 0; taken < CONTRACTS_PER_STEP && contracts.hasNext(); taken++) {
-            String contract = contracts.next().name();
-            LastMarket logged = logged(proposals.ledger(), liquidity, contract);
-            if (!liquidity.books(contract).isEmpty() && (refresh || logged == null)) {
-                OptionalInt toBuy = new MarketPrice(liquidity, contract, Outcome.YES, Side.BUY).seen();
-                OptionalInt toSell = new MarketPrice(liquidity, contract, Outcome.YES, Side.SELL).seen();
-                LastMarket now = new LastMarket(contract, toBuy.orElse(0), toSell.orElse(0), quoted(contract));
-                if (toBuy.isPresent() && toSell.isPresent() && !now.equals(logged)) {
-                    moved.add(now);
-                }
+            String contract = contracts.next();
+            if (!liquidity.books(contract).isEmpty()) {
+                look(contract, refresh, moved);
             }
         }
         if (!moved.isEmpty()) {
@@ -71,6 +77,23 @@ public final class MarketMemory {
             start();
         }
         return contracts.hasNext();
+    }
+
+    private void look(String contract, boolean refresh, List<LastMarket> moved) {
+        LastMarket logged = logged(proposals.ledger(), liquidity, contract);
+        if (logged != null && !refresh) {
+            return;
+        }
+        OptionalInt toBuy = new MarketPrice(liquidity, contract, Outcome.YES, Side.BUY).seen();
+        OptionalInt toSell = new MarketPrice(liquidity, contract, Outcome.YES, Side.SELL).seen();
+        if (toBuy.isPresent() && toSell.isPresent()) {
+            LastMarket now = new LastMarket(contract, toBuy.getAsInt(), toSell.getAsInt(), quoted(contract));
+            if (!now.equals(logged)) {
+                moved.add(now);
+            }
+        } else if (logged == null) {
+            unlogged.add(contract);
+        }
     }
 
     private List<Long> quoted(String contract) {
