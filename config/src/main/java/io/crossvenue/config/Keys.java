@@ -14,6 +14,8 @@ public final class Keys {
     public static final int LENGTH_MIN = 16;
     private static final int LENGTH_MAX = 128;
 
+    private static final ThreadLocal<MessageDigest> DIGESTS = ThreadLocal.withInitial(Keys::newDigest);
+
     private Keys() {}
 
     /** 192 random bits, in characters that need no quoting in a header, a FIX field, a shell or a spreadsheet. */
@@ -25,9 +27,12 @@ public final class Keys {
 
     /** SHA-256 in hex. It needs no salt or stretching, because keys are long and random. */
     public static String hash(String key) {
+        return HexFormat.of().formatHex(DIGESTS.get().digest(key.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    private static MessageDigest newDigest() {
         try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("SHA-256").digest(key.getBytes(StandardCharsets.UTF_8)));
+            return MessageDigest.getInstance("SHA-256");
         } catch (NoSuchAlgorithmException e) {
             throw new IllegalStateException(e);
         }

@@ -14,6 +14,7 @@ import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -102,7 +103,7 @@ final class AuditFolder {
     /** The part goes only once its copy, and the copy's name, would outlast a power cut. */
     private void compress(Path part) throws IOException {
         Path unfinished = folder.resolve(".compressing");
-        try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(unfinished), 1 << 16)) {
+        try (OutputStream out = new QuickGzip(Files.newOutputStream(unfinished))) {
             Files.copy(part, out);
         }
         sync(unfinished);
@@ -118,6 +119,14 @@ final class AuditFolder {
     private static void sync(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    /** A busy router compresses all the time, on cores that its orders need. */
+    private static final class QuickGzip extends GZIPOutputStream {
+        QuickGzip(OutputStream out) throws IOException {
+            super(out, 1 << 16);
+            def.setLevel(Deflater.BEST_SPEED);
         }
     }
 }

@@ -7,8 +7,6 @@ import io.crossvenue.fix.Tag;
 import io.crossvenue.router.front.Front;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Puts one FIX connection's changes in the audit trail, and from the first of them on, the messages that may answer one. */
 final class SessionAudit {
@@ -58,11 +56,21 @@ final class SessionAudit {
     }
 
     private static String text(FixFields message) {
-        return IntStream.range(0, message.size())
-                .map(message::tagAt)
-                .distinct()
-                .filter(tag -> !SECRET.contains(tag))
-                .mapToObj(tag -> tag + "=" + message.excerpt(tag) + "|")
-                .collect(Collectors.joining());
+        StringBuilder text = new StringBuilder(message.length());
+        for (int position = 0; position < message.size(); position++) {
+            int tag = message.tagAt(position);
+            if (isFirst(message, position) && !SECRET.contains(tag)) {
+                text.append(tag).append('=').append(message.excerpt(tag)).append('|');
+            }
+        }
+        return text.toString();
+    }
+
+    private static boolean isFirst(FixFields message, int position) {
+        int first = 0;
+        while (message.tagAt(first) != message.tagAt(position)) {
+            first++;
+        }
+        return first == position;
     }
 }

@@ -36,7 +36,6 @@ final class ShardReads implements OrderStream.Source {
     /** The newest page's weight in that judgement. */
     private static final double WEIGHT = 0.1;
 
-
     /** For a read that must see all that was committed before it began. */
     static final long CONFIRMED = -1;
 

@@ -1,8 +1,8 @@
 package io.crossvenue.core.lead.liquidity;
 
-import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
