@@ -259,7 +259,11 @@ final class RequestGate implements Handler<RoutingContext> {
             boolean rescuing = operation.access() == Operation.Access.RESCUER
                     && trader != null
                     && apiThread.front().desk().traderWithKeyHash(keyHash) == null;
-            return operation.confirmsKey() && !rescuing;
+            // Such a call would be refused at once, though the first election may be a moment away.
+            boolean early = operation.access() == Operation.Access.TRADER
+                    && operation.pool() != null
+                    && !apiThread.front().knowsKeys();
+            return early || (operation.confirmsKey() && !rescuing);
         }
 
         private CompletableFuture<HttpAnswer> confirmThenAnswer() {

@@ -120,6 +120,25 @@ class PipeliningTest {
     }
 
     @Test
+    void aSubmitAtARouterThatHasJustStartedWaitsUntilItsKeyIsConfirmed() throws Exception {
+        CompletableFuture<Desk> confirmed = new CompletableFuture<>();
+        CountDownLatch asked = new CountDownLatch(1);
+        server.front.knowsKeys = false;
+        server.front.onConfirm = () -> {
+            asked.countDown();
+            return confirmed;
+        };
+        try (var unused = server.raw(submit())) {
+            await(() -> asked.getCount() == 0 || !server.front.submitted.isEmpty());
+            assertThat(server.front.submitted).isEmpty();
+
+            server.onLoop(() -> confirmed.complete(server.front.desk));
+
+            assertThat(server.front.submitted).hasSize(1);
+        }
+    }
+
+    @Test
     void aKillBehindAReadOutlivesItsConnection() throws Exception {
 
         server.raw(DOCUMENT.repeat(20) + request("PUT /v1/admin/kills", OPERATOR, "{\"scope\":\"desk\",\"on\":true}"))

@@ -101,6 +101,7 @@ final class ScriptedFront implements Front {
                             trader("operator", true, OPERATOR)))))));
 
     volatile Supplier<CompletableFuture<Desk>> onConfirm = () -> CompletableFuture.completedFuture(desk);
+    volatile boolean knowsKeys = true;
 
     /** A change from elsewhere that gets in just before the next one. */
     volatile DeskChange savedFirst;
@@ -162,6 +163,11 @@ final class ScriptedFront implements Front {
     @Override
     public Desk desk() {
         return desk;
+    }
+
+    @Override
+    public boolean knowsKeys() {
+        return knowsKeys;
     }
 
     @Override

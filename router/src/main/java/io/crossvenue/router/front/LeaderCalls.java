@@ -173,9 +173,14 @@ final class LeaderCalls {
         return !throttle.calm(loop.nowNs());
     }
 
+    /** Calls wait for a leader again, however long there has been none. */
+    void expectElection() {
+        leaderlessSinceNs = loop.nowNs();
+    }
+
     void leaderChanged() {
         if (links.leader() == null) {
-            leaderlessSinceNs = loop.nowNs();
+            expectElection();
             return;
         }
         for (Pending<?> call : pending.values()) {

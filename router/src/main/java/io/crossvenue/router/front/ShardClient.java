@@ -129,6 +129,11 @@ final class ShardClient {
         }
 
         @Override
+        public void voterReturned() {
+            calls.expectElection();
+        }
+
+        @Override
         public void sourceChanged() {
             reads.reroute();
         }

@@ -43,6 +43,9 @@ final class ShardLinks {
         /** The leader or its term has changed, or there is none. */
         void leaderChanged();
 
+        /** A replica that can vote has come into reach, or has ended its recovery. */
+        void voterReturned();
+
         void sourceChanged();
 
         /** Whether this notice tells nothing to a caller whose key the replica has not checked. */
@@ -242,12 +245,16 @@ final class ShardLinks {
 
         private void announced(Notice.Role role) {
             boolean sameStops = replica != null && replica.role().stops().equals(role.stops());
+            boolean wasAway = replica == null || replica.recovering();
             if (replica == null) {
                 replica = new LinkedReplica(loop, Objects.requireNonNull(link), role);
                 replicas.add(replica);
             }
             LinkedReplica from = replica;
             from.announced(role);
+            if (wasAway && !from.recovering()) {
+                listener.voterReturned();
+            }
             seenVersion = replicas.stream()
                     .filter(each -> !each.recovering())
                     .mapToLong(each -> each.role().version())

@@ -71,6 +71,26 @@ class ShardClientTest {
     }
 
     @Test
+    void afterALongOutageACallWaitsForTheElectionThatAReturningReplicaBrings() {
+        leader.leadingTerm = 0;
+        third.close();
+        third.silent = true;
+        run(5_000);
+        assertThat(client.calls.call("ann", GET, Function.identity())).isCompletedExceptionally();
+
+        third.silent = false;
+        third.handler.linked(third);
+        run(100);
+        CompletableFuture<Notice> answer = client.calls.call("ann", GET, Function.identity());
+        run(500);
+        leader.leadingTerm = 2;
+        run(100);
+
+        assertThat(answer).isNotDone();
+        assertThat(leader.calls()).containsExactly(GET);
+    }
+
+    @Test
     void aRouterWithNoReplicaReadsFromAFollower() {
         client = frontOn(3);
         read();
