@@ -74,18 +74,20 @@
  * <h2>Further bounds</h2>
  *
  * <ul>
- *   <li><b>A session's unanswered requests:</b> 2,000, or 10,000 if resent. Without shard 0, 4,000 for orders and
- *       replacements on other shards. Cancels are never refused: with 10,000 unanswered, the router stops reading for a
- *       while. Reason 4, or 0 if resent. If that cannot be saved, no answer, and a Logout once shard 0 is in reach.
- *   <li><b>Reports kept for a ResendRequest:</b> 64 KiB. Logout; the next Logon recovers them.
- *   <li><b>Time to answer a ResendRequest:</b> 10 s without progress. Logout.
- *   <li><b>One trader's cancels from closed connections, waiting for a leader:</b> 20,000 on each API thread. Left to
- *       the engine's replay.
- *   <li><b>A connection's refused replacements and cancels, or a trader's open orders on a shard:</b> 1,000. An unknown
- *       ClOrdID always gets reason 1.
- *   <li><b>ClOrdIDs of one order's old replacements that do not count up one by one:</b> 10,000. A number that a rising
- *       counter then skips counts as used on that order.
- *   <li><b>One trader's unanswered mass cancels, on one API thread:</b> 10,000. Reason 4.
+ *   <li>Without shard 0, a session may have 4,000 unanswered orders and replacements on other shards. If the refusal of
+ *       one more cannot be saved, it gets no answer, and a Logout follows once shard 0 is in reach.
+ *   <li>Cancels are never refused. With 10,000 unanswered, the router stops reading for a while.
+ *   <li>The router keeps 64 KiB of reports for a ResendRequest. If more are asked for, it logs the session out, and the
+ *       next Logon recovers them.
+ *   <li>An engine that makes no progress on a ResendRequest for 10 s is logged out.
+ *   <li>Each API thread holds up to 20,000 of a trader's cancels from closed connections while they wait for a leader.
+ *       Any more are left to the engine's replay.
+ *   <li>Each API thread holds up to 10,000 of a trader's unanswered mass cancels. Any more get BusinessMessageReject
+ *       reason 4.
+ *   <li>Past 1,000 refused replacements and cancels on a connection, or 1,000 of a trader's open orders on a shard, an
+ *       unknown ClOrdID always gets reason 1.
+ *   <li>An order remembers 10,000 ClOrdIDs of old replacements that do not count up one by one. After that, a number
+ *       that a rising counter skips counts as used.
  * </ul>
  */
 package io.crossvenue.api.fix;

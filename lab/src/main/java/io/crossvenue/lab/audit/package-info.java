@@ -43,30 +43,30 @@
  * time from an expiry to a fill, must be explained by the venues' or the simulator's records. No router's word counts.
  *
  * <ul>
- *   <li><b>A venue was cut off, stalled or halted, or refused messages under a lowered limit:</b> That time and 3 s
- *       more, for orders that used the venue.
- *   <li><b>A venue held a child or a cancel that it had read:</b> That time.
- *   <li><b>A venue refused a cancel, or kept back a reply:</b> A second and a round trip. A reply that was kept back
- *       explains only a late end.
- *   <li><b>A venue took a fifth of the queries that a shard may send it:</b> A late end, for a second more.
- *   <li><b>A {@code none} venue was asked about a child that it did not have:</b> A pause, until the child arrives. If
- *       its cancel came first, also a fill in the next second and round trip, or while the venue is short of queries.
- *   <li><b>In the simulator: a router's fault began or ended:</b> 3 s, but not 750 ms in which the shard sent new
- *       orders to that venue.
- *   <li><b>In the simulator: the shard had no majority, or a slow clock and no majority of right ones:</b> That time
- *       and 3 s more.
- *   <li><b>In the simulator: a router was paused, or cut off from the venue:</b> The late arrival in that time of a
- *       child that left before the expiry.
+ *   <li>A venue that was cut off, stalled or halted, or that refused messages under a lowered limit, explains that time
+ *       and 3 s more, for orders that used it.
+ *   <li>A venue that held a child or a cancel after reading it explains that time.
+ *   <li>A venue that refused a cancel or kept back a reply explains a second and a round trip. A reply that was kept
+ *       back explains only a late end.
+ *   <li>A venue that took a fifth of the queries that a shard may send it explains a late end, for a second more.
+ *   <li>A {@code none} venue that was asked about a child that it did not have explains a pause, until the child
+ *       arrives. If the child's cancel came first, it also explains a fill in the next second and round trip, or while
+ *       the venue is short of queries.
+ *   <li>In the simulator, the beginning or end of a router's fault explains 3 s, but not 750 ms in which the shard sent
+ *       new orders to that venue.
+ *   <li>In the simulator, a shard with no majority, or with a slow clock and no majority of right ones, explains that
+ *       time and 3 s more.
+ *   <li>In the simulator, a router that was paused or cut off from the venue explains the late arrival, in that time,
+ *       of a child that left before the expiry.
  * </ul>
  *
  * <p>A fill that its venue could have been told to refuse has no excuse unless a majority of the clocks has been slow:
  * one at rest where {@code expiry} is kept, or on arrival at a {@code deadline} or {@code exact} venue. Only slow
  * clocks excuse a resting child that got no cancel while its shard sent that venue new orders in three whole seconds.
  *
- * <ul>
- *   <li><b>Before a late fill:</b> One hop, sync and handoff. 750 ms in which the shard sent that venue new orders.
- *   <li><b>Before a late end:</b> 3 s. 10 s in which the shard acknowledged new orders.
- * </ul>
+ * <p>Some time may go unexplained. In the simulator, that is one hop, sync and handoff before a late fill, and 3 s
+ * before a late end. On real processes, it is 750 ms in which the shard sent that venue new orders before a late fill,
+ * and 10 s in which it acknowledged new orders before a late end.
  *
  * <p>A real machine can stall without any record of it, so there only time in which the shard was seen at work counts.
  *

@@ -8,33 +8,30 @@
  * <p>The router decides the cases that concern venues and speed, and this package the others. "It" is the leader.
  *
  * <ul>
- *   <li><b>The leader's process dies:</b> A follower stands at once.
- *   <li><b>It goes silent, as in a pause or partition:</b> Followers stand after 40 ms or more, depending on how late
- *       its heartbeats have been. A new process gets 330 ms.
- *   <li><b>Only its shard's thread is blocked:</b> Followers stand after 200 to 250 ms.
- *   <li><b>It or a follower is overloaded, so that a shard's thread works but is late:</b> That router's heartbeats say
- *       how late it has been, and the others bear up to 2 s more silence from its shards. If the heartbeats stop too,
- *       they wait 120 ms, or up to 700 if they are overloaded themselves. It does not ask for the lead meanwhile, and
- *       the lead moves neither to it nor from it for speed.
- *   <li><b>It hears no majority for 250 to 300 ms:</b> It steps down.
- *   <li><b>A follower is cut from it alone:</b> That follower is not ready, and disturbs no one.
- *   <li><b>It hears fewer feeds than a follower:</b> It hands over after 3 s, or after half a second if it hears none.
- *   <li><b>For 3 s it cannot log on to a venue, or gets no reply there after a session that ended unanswered, although
- *       it hears that venue's feed or has a cancel for it:</b> It shows the venue in {@code logonsFailedAt}, and hands
- *       over to a replica that has not failed there: at once if it can trade nowhere, or else after 3 s more. It may
- *       try again after a minute, and waits four times as long after each failure. So if a venue refuses everyone, the
- *       lead comes to rest.
- *   <li><b>Its log cannot be written, or a write has taken 3 s:</b> It hands over. No replica is ready in that state.
- *   <li><b>It cannot dial most of the shard's routers, so it has not heard their clocks:</b> It is not ready, and hands
- *       over half a second after an election. So does a new cluster's router that lacks {@code first-desk}.
- *   <li><b>In five of the last ten seconds, another replica would have saved each order 5 ms:</b> It raises an alert
- *       from {@code speed}, and hands over. Routers compare their round trips and lost packets, their syncs, and how
- *       old the venues' feeds are on arrival. Seconds in which the leader is overloaded do not count. A slow router is
- *       the last choice as a successor. Each such handover doubles the least time that this router next leads, from 5 s
- *       to 5 minutes.
- *   <li><b>The shard's first replica has been fit to lead for 10 s:</b> With several shards, it asks for the lead,
- *       which spreads the leaders. The wait doubles each time up to 5 minutes, and is 5 minutes after
- *       {@code admin handover}.
+ *   <li>If its process dies, a follower stands at once.
+ *   <li>If it goes silent, followers stand after 40 ms or more, depending on how late its heartbeats have been. A new
+ *       process gets 330 ms. If only its shard's thread is blocked, they stand after 200 to 250 ms.
+ *   <li>If it or a follower is overloaded, that router's heartbeats say how late its shards' threads have been, and the
+ *       others bear up to 2 s more silence from them. If the heartbeats stop too, they wait 120 ms, or up to 700 if
+ *       they are overloaded themselves. An overloaded router does not ask for the lead, and the lead moves neither to
+ *       it nor from it for speed.
+ *   <li>If it hears no majority for 250 to 300 ms, it steps down. A follower that is cut off from it alone is not
+ *       ready, and disturbs no one.
+ *   <li>If it hears fewer feeds than a follower, it hands over after 3 s, or after half a second if it hears none.
+ *   <li>It may be unable for 3 s to log on to a venue, or get no reply there after a session that ended unanswered,
+ *       although it hears that venue's feed or has a cancel for it. It then shows the venue in {@code logonsFailedAt},
+ *       and hands over to a replica that has not failed there: at once if it can trade nowhere, or else after 3 s more.
+ *       It may try again after a minute, and waits four times as long after each failure. So if a venue refuses
+ *       everyone, the lead comes to rest.
+ *   <li>If its log cannot be written, or a write has taken 3 s, it hands over. No replica is ready in that state.
+ *   <li>If it cannot dial most of the shard's routers, it has not heard their clocks. It is then not ready, and hands
+ *       over half a second after its election. So does a new cluster's router that lacks {@code first-desk}.
+ *   <li>If another replica would have saved each order 5 ms in five of the last ten seconds, it hands over. Routers
+ *       compare their round trips, lost packets and syncs, and how old the venues' feeds are on arrival. Seconds in
+ *       which the leader is overloaded do not count, and a slow router is the last choice as a successor. Each such
+ *       handover doubles the least time that this router next leads, from 5 s to 5 minutes.
+ *   <li>With several shards, a shard's first replica asks for the lead once it has been fit for 10 s. That wait doubles
+ *       each time up to 5 minutes, and is 5 minutes after {@code admin handover}.
  * </ul>
  *
  * <p>Cold code stalls, so the limits of 200 to 300 ms are four times as long in a process's first 5 s and a term's

@@ -51,5 +51,13 @@
  *       {@code duplicate} 6.
  *   <li>In tag 102, {@code refused} is 2, {@code too-late} 0, {@code unknown-order} 1 and {@code duplicate} 6.
  * </ul>
+ *
+ * <h2>Sessions</h2>
+ *
+ * <p>The dialect is FIX 5.0 SP2 over FIXT.1.1 (1137=9). SenderCompID names the session, and TargetCompID is the venue's
+ * name. Sequence numbers reset at each logon, heartbeats are 1 s apart, times have microseconds, and sizes have up to
+ * two decimals. Neither end ever resends: a ResendRequest gets a gap fill. A gap, an unreadable message or 4 MiB of
+ * unsent output closes the connection. A size, price or fee that cannot be read counts as impossible instead. The
+ * router gives up on a logon after 2 s, and on silence after 2.5 s.
  */
 package io.crossvenue.venuefix.orders;

@@ -7,6 +7,8 @@
  * <p>Each line has {@code event} and {@code t}, the true time in microseconds. {@code arrival} numbers the new-order
  * messages, and tells apart two with one id.
  *
+ * <p>Each event is listed with its other keys, and then with what has happened.
+ *
  * <ul>
  *   <li><b>{@code start}:</b> {@code version} (1). The venue starts.
  *   <li><b>{@code state}:</b>

@@ -52,18 +52,23 @@
  *
  * <h2>Waiting</h2>
  *
+ * <p>A share of an order waits for cheaper size in these cases:
+ *
  * <ul>
- *   <li><b>Is claimed by a child, and has shrunk, so that the feed may show that trade already:</b> That child is
- *       answered, or the feed has passed its arrival. A late acknowledgement holds nobody up. 2 s.
- *   <li><b>Is claimed by a child that may have overtaken the order's own, or found better size on its way:</b> The
- *       same. 2 s.
- *   <li><b>May be the desk's own:</b> The feed shows that the desk's child has come or gone. 2 s.
- *   <li><b>Was on a venue whose feed has just broken:</b> The feed has sent a new book, or the other venues' prices
- *       have moved. 2 s from its last word.
- *   <li><b>Is on a venue that is out of messages:</b> The venue can take a child. The order's time.
- *   <li><b>Is on a venue that is logging on:</b> The venue can take a child. 2 s from a lost session, while the order
- *       has over 2 s more to wait; or 2.5 s under a new leader.
- *   <li><b>Is on a venue that has ignored 20 messages for 100 ms:</b> The venue answers. 5 s of silence.
+ *   <li>A child has claimed the size, and the size has shrunk, so the feed may show that trade already. The share waits
+ *       up to 2 s, until that child is answered or the feed has passed its arrival. A late acknowledgement therefore
+ *       holds nobody up.
+ *   <li>A child has claimed the size, and may have overtaken the order's own child or found better size on its way. The
+ *       share waits in the same way.
+ *   <li>The size may be the desk's own. The share waits up to 2 s for the feed to show that the desk's child has come
+ *       or gone.
+ *   <li>The venue's feed has just broken. The share waits up to 2 s from its last word, until it sends a new book or
+ *       the other venues' prices move.
+ *   <li>The venue is out of messages. The share waits until it can take a child, for as long as the order's time
+ *       allows.
+ *   <li>The venue is logging on. The share waits up to 2.5 s under a new leader. After a lost session it waits up to 2
+ *       s, while the order has over 2 s more to wait.
+ *   <li>The venue has ignored 20 messages for 100 ms. The share waits until it answers, or has been silent for 5 s.
  * </ul>
  *
  * <p>A share keeps what it will take from later orders, but not from earlier ones. If that size goes, it chooses again
