@@ -11,7 +11,7 @@ import java.util.concurrent.Executor;
  * are all tasks. Netty reads every ready socket in each turn and then gives tasks a fixed time, so with thousands of busy
  * connections they would queue without bound. Here no task waits for more than one turn.
  */
-final class ApiEventLoop extends SingleThreadIoEventLoop {
+class ApiEventLoop extends SingleThreadIoEventLoop {
     /** For the tasks that tasks add. Netty's default would let them keep the loop from its sockets for a whole second. */
     private static final long FOLLOW_UPS_MILLIS = 1;
 
@@ -35,9 +35,8 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
         runTasks(pendingTasks());
         long nowNs = ticker().nanoTime();
         long untilNs = nowNs + followUpsNs + (nowNs - beganNs);
-        while (hasTasks() && ticker().nanoTime() - untilNs < 0) {
-            runTasks(TASKS_BETWEEN_CLOCK_READS);
-        }
+        // hasTasks() is no guide here, since it counts those that wait for the end of the turn.
+        while (runTasks(TASKS_BETWEEN_CLOCK_READS) && ticker().nanoTime() - untilNs < 0) {}
         afterRunningAllTasks();
         if (any) {
             updateLastExecutionTime();
@@ -45,13 +44,15 @@ final class ApiEventLoop extends SingleThreadIoEventLoop {
         return any;
     }
 
-    private void runTasks(int most) {
+    /** Returns false if they ran out. */
+    private boolean runTasks(int most) {
         for (int left = most; left > 0; left--) {
             Runnable task = pollTask();
             if (task == null) {
-                return;
+                return false;
             }
             safeExecute(task);
         }
+        return true;
     }
 }

@@ -17,18 +17,26 @@ class ApiEventLoopTest {
     private static final int TASKS = 500;
 
     private int reads;
+    private int polls;
     private Runnable onNextRead = () -> {};
 
-    private final ApiEventLoop loop = new ApiEventLoop(null, task -> new Thread(task).start(), executor -> {
-        IoHandler real = NioIoHandler.newFactory().newHandler(executor);
-        return (IoHandler) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (proxy, method, arguments) -> {
-                    if (method.getName().equals("run")) {
-                        read();
-                    }
-                    return method.invoke(real, arguments);
-                });
-    });
+    private final ApiEventLoop loop =
+            new ApiEventLoop(null, task -> new Thread(task).start(), executor -> {
+                IoHandler real = NioIoHandler.newFactory().newHandler(executor);
+                return (IoHandler) Proxy.newProxyInstance(
+                        getClass().getClassLoader(), new Class<?>[] {IoHandler.class}, (proxy, method, arguments) -> {
+                            if (method.getName().equals("run")) {
+                                read();
+                            }
+                            return method.invoke(real, arguments);
+                        });
+            }) {
+                @Override
+                protected Runnable pollTask() {
+                    polls++;
+                    return super.pollTask();
+                }
+            };
 
     @AfterEach
     void stop() {
@@ -78,6 +86,18 @@ class ApiEventLoopTest {
                 TimeUnit.SECONDS);
 
         assertThat(readsBetween.join()).isPositive();
+    }
+
+    @Test
+    void aTaskForTheEndOfTheTurnDoesNotMakeTheLoopSpin() {
+        CompletableFuture<Integer> pollsBetween = new CompletableFuture<>();
+
+        loop.execute(() -> {
+            int before = polls;
+            loop.executeAfterEventLoopIteration(() -> pollsBetween.complete(polls - before));
+        });
+
+        assertThat(pollsBetween.join()).isLessThan(3);
     }
 
     private void repeatUntilRead(int wanted, CompletableFuture<Integer> done) {
