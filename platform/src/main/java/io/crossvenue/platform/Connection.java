@@ -23,7 +23,7 @@ public interface Connection {
 
     /**
      * Gives the connection to another loop and handler, which hears {@code opened} and then every byte that the old
-     * handler had not been given. The old handler hears nothing more.
+     * handler had not been given. The old handler hears nothing more. The socket must be able to take all that was sent.
      */
     void moveTo(Loop loop, Handler handler);
 

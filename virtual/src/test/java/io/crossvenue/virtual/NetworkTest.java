@@ -15,45 +15,13 @@ class NetworkTest {
     private static final Address ADDRESS = new Address("server", 1);
     private static final Duration A_WHILE = Duration.ofSeconds(2);
 
-    private static final class End implements Connection.Handler {
-        final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-        Connection connection;
-        String closed;
-        int pieces;
-
-        @Override
-        public void opened(Connection opened) {
-            connection = opened;
-        }
-
-        @Override
-        public void received(ByteBuffer piece) {
-            pieces++;
-            while (piece.hasRemaining()) {
-                bytes.write(piece.get());
-            }
-        }
-
-        @Override
-        public void closed(String why) {
-            closed = why;
-        }
-
-        void say(String text) {
-            connection.send(StandardCharsets.UTF_8.encode(text));
-        }
-
-        String heard() {
-            return bytes.toString(StandardCharsets.UTF_8);
-        }
-    }
 
     private static final class Pair {
         final World world;
         final VirtualHost server;
         final VirtualHost client;
-        final End accepted = new End();
-        final End dialled;
+        final RecordingEnd accepted = new RecordingEnd();
+        final RecordingEnd dialled;
 
         Pair(long seed) {
             world = new World(seed);
@@ -63,8 +31,8 @@ class NetworkTest {
             dialled = dial();
         }
 
-        End dial() {
-            End end = new End();
+        RecordingEnd dial() {
+            RecordingEnd end = new RecordingEnd();
             client.network(null).connect(client.newLoop("main"), ADDRESS, end);
             settle();
             return end;
@@ -168,7 +136,7 @@ class NetworkTest {
 
     @Test
     void aMovedConnectionBringsItsUnreadBytes() {
-        End next = new End();
+        RecordingEnd next = new RecordingEnd();
         pair.accepted.connection.pauseReading(true);
         pair.dialled.say("unread");
         pair.settle();

@@ -1,5 +1,6 @@
 package io.crossvenue.api.metrics;
 
+import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.ShardHealth;
@@ -43,7 +44,7 @@ public final class Metrics implements AutoCloseable {
             .toArray(Duration[]::new);
 
     private static final List<String> KNOWN_EVENTS = Stream.<Enum<?>[]>of(
-                    RouterEvent.values(), RoutingEvent.values(), ReplicationEvent.values(), ArchiveEvent.values())
+                    RouterEvent.values(), RoutingEvent.values(), ReplicationEvent.values(), ArchiveEvent.values(), SocketEvent.values())
             .flatMap(Stream::of)
             .map(Host::nameOf)
             .toList();

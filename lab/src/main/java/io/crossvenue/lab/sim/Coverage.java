@@ -1,5 +1,6 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.platform.Host;
 import io.crossvenue.replication.ReplicationEvent;
@@ -26,7 +27,7 @@ public final class Coverage {
             RoutingEvent.class,
             RouterEvent.class,
             ArchiveEvent.class,
-            ReplicationEvent.class,
+            ReplicationEvent.class, SocketEvent.class,
             VenueBranch.class,
             Fault.class,
             Trouble.class,

@@ -209,4 +209,6 @@ class RealNetworkTest {
         assertThat(dialler.closed.get()).containsIgnoringCase("refused");
         assertThat(dialler.opened).isNotDone();
     }
+
+@Test void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception { RoamingEcho.check(host, null); }
 }

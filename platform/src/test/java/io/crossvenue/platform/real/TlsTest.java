@@ -262,4 +262,6 @@ class TlsTest {
                 .isInstanceOf(IllegalArgumentException.class)
                 .hasMessageContaining(misnamed.key() + " is not the key of");
     }
+
+@Test void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception { RoamingEcho.check(host, ours); }
 }

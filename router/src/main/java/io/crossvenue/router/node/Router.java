@@ -1,5 +1,6 @@
 package io.crossvenue.router.node;
 
+import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
@@ -79,10 +80,10 @@ public final class Router {
     /** Call it from outside any loop. */
     public Router(Host host, RouterSettings settings, Tactics tactics, OrderStore.Factory stores) {
         Membership membership = settings.membership();
-        replication = new Replication(
+        SocketThreads sockets = new SocketThreads(host, settings.batching().sockets()); replication = new Replication(
                 host,
                 new SlowNetwork(
-                        host.network(settings.peerTls()),
+                        sockets.network(settings.peerTls()),
                         host,
                         peer -> toPeers.getOrDefault(peer, LinkQuality.PERFECT)),
                 membership,
@@ -96,8 +97,7 @@ public final class Router {
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
         inquiry = new Shard0Inquiry(control, replication.peers(), membership.self(), this::deskFront);
-        context = new RouterContext(
-                host,
+        context = new RouterContext(host, sockets,
                 settings,
                 tactics,
                 new ClusterClock(control, membership),

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
+import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
@@ -42,8 +43,7 @@ import org.jspecify.annotations.Nullable;
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
 public record RouterContext(
-        Host host,
-        RouterSettings settings,
+        Host host, SocketThreads sockets, RouterSettings settings,
         Tactics tactics,
         ClusterClock clock,
         RouterLoad load,
@@ -55,8 +55,7 @@ public record RouterContext(
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
-            Host host,
-            RouterSettings settings,
+            Host host, SocketThreads sockets, RouterSettings settings,
             Tactics tactics,
             ClusterClock clock,
             RouterLoad load,
@@ -65,8 +64,7 @@ public record RouterContext(
             LimitExchange limits,
             SpeedSurvey speed,
             Supplier<LinkQuality> toVenues) {
-        this(
-                host,
+        this(host, sockets,
                 settings,
                 tactics,
                 clock,
@@ -81,7 +79,7 @@ public record RouterContext(
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
                                 venue -> new EarlyDialNetwork(
-                                        new SlowNetwork(host.network(venue.tls()), host, address -> toVenues.get())))));
+                                        new SlowNetwork(sockets.network(venue.tls()), host, address -> toVenues.get())))));
     }
 
     /** The checks on a change that a leader is about to propose. */
