@@ -3,10 +3,7 @@ package io.crossvenue.virtual;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.platform.Address;
-import io.crossvenue.platform.Connection;
-import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -14,7 +11,6 @@ import org.junit.jupiter.api.Test;
 class NetworkTest {
     private static final Address ADDRESS = new Address("server", 1);
     private static final Duration A_WHILE = Duration.ofSeconds(2);
-
 
     private static final class Pair {
         final World world;

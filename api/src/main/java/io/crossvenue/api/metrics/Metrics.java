@@ -1,12 +1,12 @@
 package io.crossvenue.api.metrics;
 
-import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -44,7 +44,11 @@ public final class Metrics implements AutoCloseable {
             .toArray(Duration[]::new);
 
     private static final List<String> KNOWN_EVENTS = Stream.<Enum<?>[]>of(
-                    RouterEvent.values(), RoutingEvent.values(), ReplicationEvent.values(), ArchiveEvent.values(), SocketEvent.values())
+                    RouterEvent.values(),
+                    RoutingEvent.values(),
+                    ReplicationEvent.values(),
+                    ArchiveEvent.values(),
+                    SocketEvent.values())
             .flatMap(Stream::of)
             .map(Host::nameOf)
             .toList();

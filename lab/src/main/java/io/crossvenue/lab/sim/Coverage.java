@@ -1,8 +1,8 @@
 package io.crossvenue.lab.sim;
 
-import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.platform.Host;
+import io.crossvenue.platform.sockets.SocketEvent;
 import io.crossvenue.replication.ReplicationEvent;
 import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.archive.ArchiveEvent;
@@ -27,7 +27,8 @@ public final class Coverage {
             RoutingEvent.class,
             RouterEvent.class,
             ArchiveEvent.class,
-            ReplicationEvent.class, SocketEvent.class,
+            ReplicationEvent.class,
+            SocketEvent.class,
             VenueBranch.class,
             Fault.class,
             Trouble.class,

@@ -65,7 +65,8 @@ class CampaignTest {
             "RouterEvent.REPEATS_DISMISSED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
-            "SocketEvent.LATE_WRITE_DROPPED", "VenueBranch.RATE_LIMITED",
+            "SocketEvent.LATE_WRITE_DROPPED",
+            "VenueBranch.RATE_LIMITED",
             "RoutingEvent.RATE_LIMITED",
             "VenueBranch.SELF_TRADE");
 

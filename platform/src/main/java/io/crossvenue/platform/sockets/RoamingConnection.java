@@ -62,9 +62,13 @@ final class RoamingConnection implements Connection, Connection.Handler {
      * bytes still to write, since the thread that it left would go on writing them.
      */
     void placeOn(@Nullable Loop second) {
-    if (second == null && atHome) { return; }
-    flush();
-    if (backlogBytes() > 0) { return; }
+        if (second == null && atHome) {
+            return;
+        }
+        flush();
+        if (backlogBytes() > 0) {
+            return;
+        }
         if (second != null && atHome) {
             atHome = false;
             mayHaveUnread = true;
@@ -143,7 +147,8 @@ final class RoamingConnection implements Connection, Connection.Handler {
             gathered = ByteBuffer.allocate(Math.max(FIRST_BUFFER_BYTES, bytes.remaining()));
             loop.execute(this::handOver);
         } else if (gathered.remaining() < bytes.remaining()) {
-            gathered = ByteBuffer.allocate(2 * gathered.position() + bytes.remaining()).put(gathered.flip());
+            gathered = ByteBuffer.allocate(2 * gathered.position() + bytes.remaining())
+                    .put(gathered.flip());
         }
         gathered.put(bytes);
     }

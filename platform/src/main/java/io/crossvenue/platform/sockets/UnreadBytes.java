@@ -17,7 +17,8 @@ final class UnreadBytes {
         int before = filling.position();
         if (filling.remaining() < bytes.remaining()) {
             // Direct, like a socket's own buffers, so that the handlers' compiled code meets no new class.
-            filling = ByteBuffer.allocateDirect(2 * (before + bytes.remaining())).put(filling.flip());
+            filling =
+                    ByteBuffer.allocateDirect(2 * (before + bytes.remaining())).put(filling.flip());
         }
         filling.put(bytes);
         return before;

@@ -210,5 +210,8 @@ class RealNetworkTest {
         assertThat(dialler.opened).isNotDone();
     }
 
-@Test void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception { RoamingEcho.check(host, null); }
+    @Test
+    void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception {
+        RoamingEcho.check(host, null);
+    }
 }

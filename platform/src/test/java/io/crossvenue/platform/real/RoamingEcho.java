@@ -33,7 +33,9 @@ final class RoamingEcho implements Connection.Handler {
 
     static void check(RealHost host, Tls tls) throws Exception {
         SocketThreads threads = new SocketThreads(host, new SocketThreads.Rule(0, 2, 300_000));
-        Address echo = threads.network(tls).listen(threads.newLoop("echo"), new Address("127.0.0.1", 0), Echo::new).address();
+        Address echo = threads.network(tls)
+                .listen(threads.newLoop("echo"), new Address("127.0.0.1", 0), Echo::new)
+                .address();
         RoamingEcho caller = new RoamingEcho(host, threads.newLoop("caller"));
 
         threads.network(tls).connect(caller.loop, echo, caller);
@@ -59,7 +61,8 @@ final class RoamingEcho implements Connection.Handler {
             return;
         }
         if (sending && sent - heard < UNECHOED_BYTES_MAX) {
-            ByteBuffer bytes = ByteBuffer.allocate(random.nextInt(random.nextInt(300) == 0 ? UNECHOED_BYTES_MAX : 2_000));
+            ByteBuffer bytes =
+                    ByteBuffer.allocate(random.nextInt(random.nextInt(300) == 0 ? UNECHOED_BYTES_MAX : 2_000));
             while (bytes.hasRemaining()) {
                 bytes.put(byteAt(sent++));
             }

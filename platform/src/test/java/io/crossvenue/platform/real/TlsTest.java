@@ -263,5 +263,8 @@ class TlsTest {
                 .hasMessageContaining(misnamed.key() + " is not the key of");
     }
 
-@Test void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception { RoamingEcho.check(host, ours); }
+    @Test
+    void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception {
+        RoamingEcho.check(host, ours);
+    }
 }

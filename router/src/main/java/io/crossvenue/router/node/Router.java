@@ -1,6 +1,5 @@
 package io.crossvenue.router.node;
 
-import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.lead.ShardHealth;
@@ -11,6 +10,7 @@ import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
@@ -80,7 +80,8 @@ public final class Router {
     /** Call it from outside any loop. */
     public Router(Host host, RouterSettings settings, Tactics tactics, OrderStore.Factory stores) {
         Membership membership = settings.membership();
-        SocketThreads sockets = new SocketThreads(host, settings.batching().sockets()); replication = new Replication(
+        SocketThreads sockets = new SocketThreads(host, settings.batching().sockets());
+        replication = new Replication(
                 host,
                 new SlowNetwork(
                         sockets.network(settings.peerTls()),
@@ -97,7 +98,9 @@ public final class Router {
         control = host.newLoop("desk");
         desk = new DeskFollower(control, this::revise);
         inquiry = new Shard0Inquiry(control, replication.peers(), membership.self(), this::deskFront);
-        context = new RouterContext(host, sockets,
+        context = new RouterContext(
+                host,
+                sockets,
                 settings,
                 tactics,
                 new ClusterClock(control, membership),

@@ -1,8 +1,6 @@
 package io.crossvenue.router.shard.leader;
 
 import java.util.ArrayDeque;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,7 +21,17 @@ final class RoundRobin<T> {
 
     /** Of the traders who have items, the one for whom this is greatest. */
     String greatest(ToLongFunction<String> measure) {
-        return Collections.max(lines.keySet(), Comparator.comparingLong(measure));
+        String greatest = turns.getFirst().trader;
+        long most = Long.MIN_VALUE;
+        // Not over the map, whose table stays as large as the longest backlog made it.
+        for (Line<T> line : turns) {
+            long measured = measure.applyAsLong(line.trader);
+            if (measured >= most) {
+                most = measured;
+                greatest = line.trader;
+            }
+        }
+        return greatest;
     }
 
     void add(String trader, T item) {

@@ -1,6 +1,5 @@
 package io.crossvenue.router.shard.leader;
 
-import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.adapter.OrderSession;
 import io.crossvenue.adapter.VenueAccess;
 import io.crossvenue.core.desk.Desk;
@@ -12,6 +11,7 @@ import io.crossvenue.platform.Host;
 import io.crossvenue.platform.LinkQuality;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.platform.Network;
+import io.crossvenue.platform.sockets.SocketThreads;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.LastWord;
@@ -43,7 +43,9 @@ import org.jspecify.annotations.Nullable;
  * @param reviser asks shard 0 for a change to the desk in someone's name, from any thread, and does not say how it went
  */
 public record RouterContext(
-        Host host, SocketThreads sockets, RouterSettings settings,
+        Host host,
+        SocketThreads sockets,
+        RouterSettings settings,
         Tactics tactics,
         ClusterClock clock,
         RouterLoad load,
@@ -55,7 +57,9 @@ public record RouterContext(
         AdapterFaults adapterFaults,
         Map<String, EarlyDialNetwork> venueNetworks) {
     public RouterContext(
-            Host host, SocketThreads sockets, RouterSettings settings,
+            Host host,
+            SocketThreads sockets,
+            RouterSettings settings,
             Tactics tactics,
             ClusterClock clock,
             RouterLoad load,
@@ -64,7 +68,9 @@ public record RouterContext(
             LimitExchange limits,
             SpeedSurvey speed,
             Supplier<LinkQuality> toVenues) {
-        this(host, sockets,
+        this(
+                host,
+                sockets,
                 settings,
                 tactics,
                 clock,
@@ -78,8 +84,8 @@ public record RouterContext(
                 settings.venues().stream()
                         .collect(Collectors.toMap(
                                 venue -> venue.terms().name(),
-                                venue -> new EarlyDialNetwork(
-                                        new SlowNetwork(sockets.network(venue.tls()), host, address -> toVenues.get())))));
+                                venue -> new EarlyDialNetwork(new SlowNetwork(
+                                        sockets.network(venue.tls()), host, address -> toVenues.get())))));
     }
 
     /** The checks on a change that a leader is about to propose. */
