@@ -59,3 +59,17 @@ So strain now excuses missing heartbeats for only 120 ms. It excuses up to 700 i
 
 In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it was given up after 0.7 s, and replaced after 1.2.
 Starvation that set in all at once at 80 ms cost an election, as any first long pause does.
+
+## Where a failover's gap goes
+Each row is one run of `failover` with seed 91003, on 14 cores of their own, while the machine's other 18 were full. The times are in ms, and the last column has the three takeovers.
+
+| Code | Longest gaps: acknowledgements, children | From the election to the first acknowledgement |
+|---|---|---|
+| 0.4.0, in a disturbed run whose median order took 81 ms | 84, 153 | 9, 16, 19 |
+| With the bound above | 84, 87 | 42, 21, 20 |
+| That, with the optimiser keeping rare branches as in 0.4.0 | 70, 81 | 23, 19, 27 |
+| Without those, but the successor dials the venues during the election, and puts off its first look over the contracts | 94, 110 | 49, not read, 22 |
+
+About 40 ms go in noticing. In a profile the successor's thread was then busy for 64 ms of the first 70, with no large part, and one sample of 16 was a deoptimisation.
+So the compiler's options may cost 20 ms at one takeover of three. We kept them, for [what they gain](compiling.md#the-defaults-again).
+**Dialling early showed no gain here,** where a connection takes microseconds. It stays because a real venue's TCP and TLS take round trips, which was not measured.

@@ -88,3 +88,24 @@ The ten faults of one router had gaps of 83 ms at most in acknowledgements and 1
 
 ## Not built
 Resuming TLS sessions across a restart. The load's traders keep no sessions, and answering hellos was a sixth of the API threads' time.
+
+## Refusals in the last second
+`outage` seemed to refuse more than in 0.4.0. One pair on 14 cores, with seed 91001, showed no loss: 74 were refused and trading was normal after 10.5 s, where 0.4.0 refused 88 and took 12.5 s.
+Two thirds of the 74 were orders whose own `expireAt` had passed. The rest got 503 between a port's opening and the first election.
+A front gives up on a shard after 1.5 s without a leader, and had spent that time while its own log was replayed. The wait now begins again when a voter returns, and a submit whose key cannot be confirmed yet waits with it.
+
+## What is left of a start
+These are from one profile of the router that became leader after `outage`'s kill. The steps came one after another.
+
+| Step | ms | Now |
+|---|--:|---|
+| The command line, logging and the cluster's file | 410 | |
+| BoringSSL | 130 | On another thread (`HeadStart`) |
+| RocksDB's library | 145 | The same, if the temporary folder allows programs |
+| Opening the archive | 295 | |
+| Jackson learning and reading the snapshot's types | 160 | Learned on another thread |
+| The rest of the snapshot, and the log | 470 | |
+| Waiting for a second router, the election and the logons | 750 | |
+
+The leader's thread was then 87% busy for five seconds, at about 1,200 orders a second, and no method of its own took over 4% of that. So the target of 6 s is out of reach of small changes:
+2 s down and 2.5 s of starting leave 1.5 s for 4,000 orders, on code that is still being compiled.

@@ -165,7 +165,7 @@ class ArchitectureTest {
                 .and()
                 .resideOutsideOfPackages(in("replication.probe"))
                 .and()
-                .haveNameNotMatching(".*\\.(RocksTables|VenueProcess|ControlServer|KeyFile).*")
+                .haveNameNotMatching(".*\\.(RocksTables|RocksLibrary|VenueProcess|ControlServer|KeyFile).*")
                 .should()
                 .accessTargetWhere(THE_REAL_WORLD)
                 .check(CODE);

@@ -30,7 +30,7 @@ public enum TlsProvider {
      * @param spare where to unpack them if the temporary folder is mounted {@code noexec}
      */
     public static TlsProvider fastest(Path spare) {
-        if (!allowsPrograms(Path.of(System.getProperty("java.io.tmpdir"))) && allowsPrograms(spare)) {
+        if (!temporaryFolderAllowsPrograms() && allowsPrograms(spare)) {
             System.getProperties().putIfAbsent(UNPACK_IN, spare.toAbsolutePath().toString());
         }
         if (OpenSsl.isAvailable()) {
@@ -40,6 +40,17 @@ public enum TlsProvider {
                 "BoringSSL cannot be loaded, so traders' TLS handshakes will be slow after a failover: {}",
                 String.valueOf(OpenSsl.unavailabilityCause()));
         return JDK;
+    }
+
+    /** Loads BoringSSL ahead of {@link #fastest}, unless that must choose another folder for it. Any thread may call it. */
+    public static void preload() {
+        if (temporaryFolderAllowsPrograms()) {
+            OpenSsl.isAvailable();
+        }
+    }
+
+    private static boolean temporaryFolderAllowsPrograms() {
+        return allowsPrograms(Path.of(System.getProperty("java.io.tmpdir")));
     }
 
     private static boolean allowsPrograms(Path folder) {

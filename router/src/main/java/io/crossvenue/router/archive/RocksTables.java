@@ -16,7 +16,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -26,7 +25,6 @@ import org.rocksdb.Slice;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
-import org.rocksdb.util.Environment;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,7 +43,7 @@ final class RocksTables implements Tables {
 
     RocksTables(Path folder) {
         this.folder = folder;
-        loadLibrary(folder);
+        RocksLibrary.load(folder);
         tuning = new RocksTuning();
         try {
             db = RocksDB.open(tuning.database(), folder.toString(), tuning.families(), families);
@@ -225,37 +223,5 @@ final class RocksTables implements Tables {
                     default -> what.contains("No such file");
                 };
         return damaged ? new Damaged(what, e) : new UncheckedIOException(what, new IOException(e));
-    }
-
-    /** Left to itself, RocksDB unpacks 15 MB under a new name in the temporary folder, where each kill leaves it. */
-    private static synchronized void loadLibrary(Path folder) {
-        try {
-            try {
-                loadLibraryIn(Files.createDirectories(folder));
-            } catch (UnsatisfiedLinkError noexec) {
-                // Data disks are often mounted noexec. So is /tmp, which is why it is not the only place.
-                Path temporary = Files.createTempDirectory("crossvenue-rocksdb");
-                try {
-                    loadLibraryIn(temporary);
-                } finally {
-                    Files.delete(temporary);
-                }
-            }
-        } catch (IOException | UnsatisfiedLinkError e) {
-            throw new IllegalStateException(
-                    "cannot load RocksDB's library from " + folder
-                            + " or from java.io.tmpdir; if both are mounted noexec,"
-                            + " put -Djava.io.tmpdir=FOLDER in CROSSVENUE_OPTS: " + e.getMessage(),
-                    e);
-        }
-    }
-
-    private static void loadLibraryIn(Path folder) throws IOException {
-        try {
-            NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-            RocksDB.loadLibrary();
-        } finally {
-            Files.deleteIfExists(folder.resolve(Environment.getJniLibraryFileName("rocksdb")));
-        }
     }
 }

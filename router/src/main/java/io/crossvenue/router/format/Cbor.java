@@ -61,6 +61,11 @@ public final class Cbor {
         }
     }
 
+    /** Works out how to read the type, which its first decoding would otherwise wait for. */
+    public static void prepare(Class<?> type) {
+        MAPPER.readerFor(type);
+    }
+
     /** Throws {@link UncheckedIOException} if the bytes are anything else. */
     public static <T> T decode(byte[] bytes, Class<T> type) {
         try {

@@ -58,6 +58,7 @@ public final class RouterProcess implements AutoCloseable {
     public static RouterProcess start(Path file, @Nullable Integer id) {
         RouterProcess process = new RouterProcess();
         try {
+            process.stops.addLast(new HeadStart()::await);
             process.rehearsal.start();
             RouterConfig config = RouterConfig.read(file);
             process.open(config, config.self(id));
