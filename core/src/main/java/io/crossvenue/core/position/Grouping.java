@@ -1,12 +1,12 @@
 package io.crossvenue.core.position;
 
+import java.util.Arrays;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Resolution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,22 +22,28 @@ public enum Grouping {
     /** One shard's sums, of the contracts that are among the marks. */
     public List<Valuation> sum(PositionView view, Desk desk, Map<String, Long> marks) {
         Map<String, InContract> contracts = new HashMap<>();
-        marks.forEach((name, mark) ->
-                contracts.put(name, new InContract(desk.ends().resolution(name), mark, new HashMap<>(2))));
+        marks.forEach((name, mark) -> contracts.put(name, new InContract(desk.ends().resolution(name), mark)));
         Map<String, ValuationSum> sums = new HashMap<>();
-        view.forEach(contracts::containsKey, (trader, name, position) -> {
-            InContract contract = Objects.requireNonNull(contracts.get(name));
+        view.forEach(contracts::get, (trader, contract, position) -> {
             switch (this) {
-                case TRADER -> sumOf(sums, trader).add(Valuation.of(name, position, contract.results, contract.mark));
-                case CONTRACT, EVENT -> contract.add(name, position);
-                case VENUE -> contract.addByVenue(position);
+                case TRADER -> sumOf(sums, trader).addApart(position, contract.results, contract.mark);
+                case CONTRACT, EVENT -> contract.add(0, position);
+                case VENUE -> contract.addByVenue(position, view.venues);
             }
         });
-        contracts
-                .values()
-                .forEach(contract -> contract.sums.forEach(
-                        (name, sum) -> sumOf(sums, this == EVENT ? eventOf(desk.contract(name)) : name)
-                                .add(sum.figures(name))));
+        contracts.forEach((name, contract) -> {
+            for (int place = 0; place < contract.sums.length; place++) {
+                ValuationSum sum = contract.sums[place];
+                if (sum != null) {
+                    String group = switch (this) {
+                        case TRADER, CONTRACT -> name;
+                        case EVENT -> eventOf(desk.contract(name));
+                        case VENUE -> place == 0 ? "" : view.venues.get(place - 1);
+                    };
+                    sumOf(sums, group).add(sum.figures(group));
+                }
+            }
+        });
         return figures(sums);
     }
 
@@ -48,17 +54,35 @@ public enum Grouping {
         return figures(sums);
     }
 
-    private record InContract(Resolution results, long mark, Map<String, ValuationSum> sums) {
-        void add(String name, TraderPosition position) {
-            sumOf(sums, name).add(position, results, mark);
+    /** One contract's sums. By venue, carried size has place 0 and the venues follow; any other grouping uses only place 0. */
+    private static final class InContract {
+        final Resolution results;
+        final long mark;
+        @Nullable ValuationSum[] sums = new ValuationSum[1];
+
+        InContract(Resolution results, long mark) {
+            this.results = results;
+            this.mark = mark;
         }
 
-        void addByVenue(TraderPosition position) {
-            position.parts()
-                    .forEach(part ->
-                            add(part.venue(), new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE)));
+        void add(int place, TraderPosition position) {
+            if (place >= sums.length) {
+                sums = Arrays.copyOf(sums, place + 1);
+            }
+            ValuationSum sum = sums[place];
+            if (sum == null) {
+                sum = new ValuationSum();
+                sums[place] = sum;
+            }
+            sum.add(position, results, mark);
+        }
+
+        void addByVenue(TraderPosition position, List<String> venues) {
+            for (TraderPosition.Part part : position.parts()) {
+                add(1 + venues.indexOf(part.venue()), new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE));
+            }
             if (position.carried() != 0) {
-                add("", TraderPosition.NONE.plusCarried(position.carried()));
+                add(0, TraderPosition.NONE.plusCarried(position.carried()));
             }
         }
     }

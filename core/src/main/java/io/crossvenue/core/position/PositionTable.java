@@ -29,19 +29,20 @@ final class PositionTable {
 
     PositionTable(PositionState state) {
         venues = new ArrayList<>(state.venues());
-        Map<String, String> names = new HashMap<>();
+        Map<String, DeskHolding.Builder> sums = new HashMap<>();
         for (PositionState.OfTrader stored : state.traders()) {
-            List<String> shared = stored.contracts().stream()
-                    .map(name -> names.computeIfAbsent(name, Function.identity()))
-                    .toList();
+            List<String> shared = new ArrayList<>(stored.contracts().size());
+            for (int i = 0; i < stored.contracts().size(); i++) {
+                DeskHolding.Builder sum = sums.computeIfAbsent(stored.contracts().get(i), name -> new DeskHolding.Builder(name, venues));
+                byte[] row = stored.rows().get(i);
+                shared.add(sum.contract);
+                count(stored.trader(), sum.contract, row, 1);
+                sum.add(stored.trader(), PositionFormat.read(row, venues));
+            }
             traders.put(stored.trader(), new Portfolio(shared, stored.rows(), stored.retired()));
             hash += hashOf(stored.trader(), stored.retired());
-            for (int i = 0; i < shared.size(); i++) {
-                byte[] row = stored.rows().get(i);
-                count(stored.trader(), shared.get(i), row, 1);
-                sum(stored.trader(), shared.get(i), TraderPosition.NONE, PositionFormat.read(row, venues));
-            }
         }
+        sums.forEach((contract, sum) -> keep(contract, sum.build()));
     }
 
     /** It shares every row. */

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Some traders' positions as they stood at one moment. Any thread may read it. */
@@ -14,8 +14,8 @@ public final class PositionView {
     final Map<String, Portfolio> traders;
 
     /** Hears one trader's position in one contract. */
-    public interface Visitor {
-        void visit(String trader, String contract, TraderPosition position);
+    interface Visitor<C> {
+        void visit(String trader, C contract, TraderPosition position);
     }
 
     PositionView(List<String> venues, Map<String, Portfolio> traders) {
@@ -41,13 +41,15 @@ public final class PositionView {
         return row == null ? null : PositionFormat.read(row, venues);
     }
 
-    public void forEach(Predicate<String> contracts, Visitor visitor) {
+    /** Skips the contracts for whose names the function gives null. */
+    <C> void forEach(Function<String, @Nullable C> contracts, Visitor<C> visitor) {
         traders.forEach((trader, own) -> {
             List<String> names = own.contracts();
             List<byte[]> rows = own.rows();
             for (int i = 0; i < names.size(); i++) {
-                if (contracts.test(names.get(i))) {
-                    visitor.visit(trader, names.get(i), PositionFormat.read(rows.get(i), venues));
+                C contract = contracts.apply(names.get(i));
+                if (contract != null) {
+                    visitor.visit(trader, contract, PositionFormat.read(rows.get(i), venues));
                 }
             }
         });
@@ -57,7 +59,7 @@ public final class PositionView {
     public List<VenueStake> stakes(Desk desk) {
         List<VenueStake> stakes = new ArrayList<>();
         forEach(
-                name -> true,
+                name -> name,
                 (trader, name, position) ->
                         stakes.addAll(VenueStake.of(trader, name.replace(PositionTable.RETIRED, ""), position, desk)));
         return stakes;

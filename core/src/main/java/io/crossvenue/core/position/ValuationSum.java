@@ -4,21 +4,18 @@ import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Side;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** Adds positions up into {@link Valuation}. */
 final class ValuationSum {
-    private static final int USUAL_VENUES = 8;
 
     /** A sum of the whole desk adds to these at random, where a map's nodes would each be a miss of the cache. */
-    private final List<String> venues = new ArrayList<>(USUAL_VENUES);
+    private String[] venues = {};
 
-    private long[] sizes = new long[USUAL_VENUES];
+    private long[] sizes = {};
     private long size;
     private long carried;
     private long cashMicros;
@@ -37,6 +34,25 @@ final class ValuationSum {
 
     /** For positions in one contract, whose exposures offset each other. */
     void add(TraderPosition held, Resolution results, long mark) {
+        addFigures(held, results, mark);
+        exposureMicros = exposureOf(size, mark);
+    }
+
+    /** For positions in different contracts, whose exposures add up. */
+    void addApart(TraderPosition held, Resolution results, long mark) {
+        long before = size;
+        addFigures(held, results, mark);
+        exposureMicros += exposureOf(size - before, mark);
+        markMicros = positions == 1 ? mark : Valuation.NO_MARK;
+    }
+
+    private static long exposureOf(long held, long mark) {
+        long wholeMicros = Sizes.valueMicros(Dollars.ONE, Math.abs(held));
+        return mark == Valuation.NO_MARK ? wholeMicros : Sizes.totalMicros(mark, held) + (held < 0 ? wholeMicros : 0);
+    }
+
+    /** Adds all but the exposure. */
+    private void addFigures(TraderPosition held, Resolution results, long mark) {
         TraderPosition position = held.paidOut(results);
         long cash = 0;
         for (TraderPosition.Part part : position.parts()) {
@@ -59,9 +75,6 @@ final class ValuationSum {
         } else {
             uncosted++;
         }
-        long wholeMicros = Sizes.valueMicros(Dollars.ONE, Math.abs(size));
-        exposureMicros =
-                mark == Valuation.NO_MARK ? wholeMicros : Sizes.totalMicros(mark, size) + (size < 0 ? wholeMicros : 0);
     }
 
     /** For figures of different contracts, whose exposures add up. */
@@ -86,8 +99,8 @@ final class ValuationSum {
 
     Valuation figures(String name) {
         Map<String, Long> byVenue = new TreeMap<>();
-        for (int place = 0; place < venues.size(); place++) {
-            byVenue.put(venues.get(place), sizes[place]);
+        for (int place = 0; place < venues.length; place++) {
+            byVenue.put(venues[place], sizes[place]);
         }
         return new Valuation(
                 name,
@@ -110,13 +123,25 @@ final class ValuationSum {
     }
 
     private void addOn(String venue, long held) {
-        int place = venues.indexOf(venue);
+        int place = placeOf(venue);
         if (place < 0) {
-            place = venues.size();
-            venues.add(venue);
-            sizes = place < sizes.length ? sizes : Arrays.copyOf(sizes, 2 * place);
+            place = venues.length;
+            venues = Arrays.copyOf(venues, place + 1);
+            sizes = Arrays.copyOf(sizes, place + 1);
+            venues[place] = venue;
         }
         sizes[place] += held;
+    }
+
+    /** One shard's positions share their venues' names, so the first search compares no text. */
+    @SuppressWarnings("ReferenceEquality")
+    private int placeOf(String venue) {
+        for (int place = 0; place < venues.length; place++) {
+            if (venues[place] == venue) {
+                return place;
+            }
+        }
+        return Arrays.asList(venues).indexOf(venue);
     }
 
     private void addProfit(Cost cost, long cash) {
