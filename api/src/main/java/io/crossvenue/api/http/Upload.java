@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * 30,000 contracts in one entry held a shard's thread for so long that its followers elected another leader.
  */
 final class Upload<T> {
+    /** Orders wait while a shard applies a step, which for rows scattered over a full desk takes up to 0.1 ms each. */
+    private static final int STEP_ROWS = 100;
+
 
     private final DeskEditor editor;
     private final HttpCall call;
@@ -91,7 +94,7 @@ final class Upload<T> {
     private List<Step<T>> steps(Desk start, List<T> changed) {
         List<Step<T>> steps = new ArrayList<>();
         Desk desk = start;
-        int rows = DeskChanges.SLICE_ROWS;
+        int rows = STEP_ROWS;
         for (int from = 0; from < changed.size(); ) {
             int to = Math.min(from + rows, changed.size());
             Step<T> step = step(desk, List.copyOf(changed.subList(from, to)));
@@ -99,7 +102,7 @@ final class Upload<T> {
                 desk = after(desk, put.apply(step.rows()));
                 steps.add(step);
                 from = to;
-                rows = DeskChanges.SLICE_ROWS;
+                rows = STEP_ROWS;
             } catch (Refusal e) {
                 if (to == changed.size()) {
                     return List.of(step(start, changed));

@@ -193,7 +193,7 @@ class DeskEditorTest {
         assertThat(server.front.desk.revision()).isEqualTo(1);
 
         assertThat(json(server.call("POST", "/v1/admin/traders", OPERATOR, csv)).toString())
-                .isEqualTo("{\"rows\":1200,\"changed\":1200,\"revision\":4}");
+                .isEqualTo("{\"rows\":1200,\"changed\":1200,\"revision\":13}");
         assertThat(server.front.desk.traders()).hasSize(1_203);
     }
 
@@ -213,9 +213,9 @@ class DeskEditorTest {
     void chainsAndRingsOfSymbolsAreGivenUpAndThenTakenInSmallSteps() throws IOException {
         addAlder();
 
-        assertThat(uploadSymbols(n -> n)).isEqualTo(3);
-        assertThat(uploadSymbols(n -> n + 1)).isEqualTo(6);
-        assertThat(uploadSymbols(n -> (n + 1) % 1_200 + 1)).isEqualTo(6);
+        assertThat(uploadSymbols(n -> n)).isEqualTo(12);
+        assertThat(uploadSymbols(n -> n + 1)).isEqualTo(24);
+        assertThat(uploadSymbols(n -> (n + 1) % 1_200 + 1)).isEqualTo(24);
         assertThat(IntStream.range(0, 1_200)).allMatch(n -> symbolOf("X" + n).equals("S" + ((n + 1) % 1_200 + 1)));
     }
 

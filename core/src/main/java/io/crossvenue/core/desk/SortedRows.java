@@ -29,14 +29,22 @@ final class SortedRows<V> {
         final List<String> names;
         final List<V> rows;
         /** Each name's place plus one, with linear probing. */
-        private final byte[] slots = new byte[1 << SLOT_BITS];
+        private final byte[] slots;
 
         Block(List<String> names, List<V> rows) {
             this.names = new ArrayList<>(names);
             this.rows = new ArrayList<>(rows);
+            slots = new byte[1 << SLOT_BITS];
             for (int place = 0; place < names.size(); place++) {
                 slots[slotOf(names.get(place))] = (byte) (place + 1);
             }
+        }
+
+        /** With the same names as the other, whose index it shares. */
+        Block(Block<V> other, List<V> rows) {
+            names = other.names;
+            slots = other.slots;
+            this.rows = rows;
         }
 
         @Nullable
@@ -213,6 +221,10 @@ final class SortedRows<V> {
                 names.add(-place - 1, name);
                 rows.add(-place - 1, row);
             }
+        }
+        if (!names.isEmpty() && names.equals(old.names)) {
+            blocks.add(new Block<>(old, rows));
+            return 0;
         }
         long count = names.size();
         long parts = (count + BLOCK_ROWS_MAX - 1) / BLOCK_ROWS_MAX;
