@@ -24,6 +24,32 @@ public enum Grouping {
         Map<String, InContract> contracts = new HashMap<>();
         marks.forEach((name, mark) -> contracts.put(name, new InContract(desk.ends().resolution(name), mark)));
         Map<String, ValuationSum> sums = new HashMap<>();
+        if (this != TRADER) {
+            addTotals(view, desk, contracts, sums);
+        }
+        if (!contracts.isEmpty()) {
+            addPositions(view, desk, contracts, sums);
+        }
+        return figures(sums);
+    }
+
+    /** Adds the contracts whose running totals are enough, and takes them out of the map. */
+    private void addTotals(PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
+        for (int i = 0; i < view.holdings.size(); i++) {
+            String name = view.contractNames.get(i);
+            DeskHolding held = view.holdings.get(i);
+            InContract contract = contracts.get(name);
+            List<Valuation> found = contract == null
+                    ? null
+                    : held.totals().figures(groupOf(name, desk), this == VENUE, view.venues, contract.results, contract.mark, held.tradable());
+            if (found != null) {
+                found.forEach(row -> sumOf(sums, row.name()).add(row));
+                contracts.remove(name);
+            }
+        }
+    }
+
+    private void addPositions(PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
         view.forEach(contracts::get, (trader, contract, position) -> {
             switch (this) {
                 case TRADER -> sumOf(sums, trader).addApart(position, contract.results, contract.mark);
@@ -35,16 +61,11 @@ public enum Grouping {
             for (int place = 0; place < contract.sums.length; place++) {
                 ValuationSum sum = contract.sums[place];
                 if (sum != null) {
-                    String group = switch (this) {
-                        case TRADER, CONTRACT -> name;
-                        case EVENT -> eventOf(desk.contract(name));
-                        case VENUE -> place == 0 ? "" : view.venues.get(place - 1);
-                    };
+                    String group = this != VENUE ? groupOf(name, desk) : place == 0 ? "" : view.venues.get(place - 1);
                     sumOf(sums, group).add(sum.figures(group));
                 }
             }
         });
-        return figures(sums);
     }
 
     /** Joins the shards' sums. */
@@ -87,7 +108,11 @@ public enum Grouping {
         }
     }
 
-    private static String eventOf(@Nullable Contract contract) {
+    private String groupOf(String name, Desk desk) {
+        if (this != EVENT) {
+            return name;
+        }
+        Contract contract = desk.contract(name);
         return contract == null ? "" : contract.event();
     }
 

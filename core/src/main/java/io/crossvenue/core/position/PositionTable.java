@@ -64,9 +64,7 @@ final class PositionTable {
     }
 
     long onVenue(String contract, String venue) {
-        long[] sizes = in(contract).byVenue();
-        int place = venues.indexOf(venue);
-        return place >= 0 && place < sizes.length ? sizes[place] : 0;
+        return in(contract).totals().sizeOn(venues.indexOf(venue));
     }
 
     List<String> contracts() {
@@ -76,7 +74,7 @@ final class PositionTable {
     }
 
     long bytes() {
-        return bytes;
+        return bytes + (long) contracts.size() * RunningTotals.bytes(venues);
     }
 
     PositionState smallParts(PositionState.@Nullable Start start) {
@@ -86,7 +84,7 @@ final class PositionTable {
     /** Of one trader, or of all if the name is empty. */
     PositionView view(String trader) {
         Portfolio own = traders.get(trader);
-        return new PositionView(venues, trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own));
+        return new PositionView(venues, trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own), trader.isEmpty() ? contracts : Map.of());
     }
 
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
@@ -94,7 +92,7 @@ final class PositionTable {
         byte[] old = own.get(contract);
         TraderPosition was = PositionFormat.read(old, venues);
         TraderPosition now = change.apply(was);
-        byte[] row = now.hasTraded() || !now.ordered().isEmpty() ? PositionFormat.write(now, venues) : null;
+        byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues);
         own.put(contract, row);
         count(trader, contract, old, -1);
         count(trader, contract, row, 1);

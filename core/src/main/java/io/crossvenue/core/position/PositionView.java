@@ -13,12 +13,19 @@ public final class PositionView {
     final List<String> venues;
     final Map<String, Portfolio> traders;
 
+    /** In a view of all traders, each contract's totals. Two lists are quicker to copy than a map. */
+    final List<String> contractNames;
+
+    final List<DeskHolding> holdings;
+
     /** Hears one trader's position in one contract. */
     interface Visitor<C> {
         void visit(String trader, C contract, TraderPosition position);
     }
 
-    PositionView(List<String> venues, Map<String, Portfolio> traders) {
+    PositionView(List<String> venues, Map<String, Portfolio> traders, Map<String, DeskHolding> contracts) {
+        contractNames = new ArrayList<>(contracts.keySet());
+        holdings = new ArrayList<>(contracts.values());
         this.venues = List.copyOf(venues);
         this.traders = new HashMap<>(traders);
         traders.values().forEach(Portfolio::share);

@@ -68,6 +68,11 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSize
         return paid;
     }
 
+    /** It has neither trades nor open orders, and so is not kept. */
+    boolean isEmpty() {
+        return !hasTraded() && ordered.isEmpty();
+    }
+
     /** False if it has only open orders. */
     public boolean hasTraded() {
         return !parts.isEmpty() || carried != 0;

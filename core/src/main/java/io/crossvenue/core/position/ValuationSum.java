@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import java.util.List;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -31,6 +32,18 @@ final class ValuationSum {
     private int uncosted;
     private int unmarked;
     private int valued;
+
+    /** Of so many positions in one contract, none with carried size, whose figures have been added up and paid out. */
+    static ValuationSum ofTotals(Cost cost, List<TraderPosition.Part> parts, OpenSizes open, long mark, int count, int notFlat) {
+        ValuationSum sum = new ValuationSum();
+        sum.add(new TraderPosition(cost, parts, 0, OpenSizes.NONE), Resolution.NONE, mark);
+        sum.openBuy = open.all(Side.BUY);
+        sum.openSell = open.all(Side.SELL);
+        sum.positions = count;
+        sum.unmarked = mark == Valuation.NO_MARK ? notFlat : 0;
+        sum.valued = mark == Valuation.NO_MARK ? 0 : count;
+        return sum;
+    }
 
     /** For positions in one contract, whose exposures offset each other. */
     void add(TraderPosition held, Resolution results, long mark) {

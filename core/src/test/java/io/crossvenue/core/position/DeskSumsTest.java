@@ -18,7 +18,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 /** Compares the sums of a random desk with its positions, valued one by one. */
 class DeskSumsTest {
     private static final List<String> TRADERS = List.of("ann", "bob", "cy");
-    private static final Map<String, Long> MARKS = Map.of("C0", 405_000L, "C1", Valuation.NO_MARK, "C2", 700_000L);
+    private static final Map<String, Long> MARKS = Map.of("C0", 405_000L, "C1", Valuation.NO_MARK, "C2", 700_000L, "C3", 250_000L, "C4", Valuation.NO_MARK);
 
     private final Positions positions = new Positions(PositionState.NONE);
     private final Desk desk = randomDesk();
@@ -44,6 +44,14 @@ class DeskSumsTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void theRunningTotalsGiveWhatThePositionsThemselvesDo(Grouping by) {
+        PositionView view = positions.view("");
+
+        assertThat(sum(by)).containsExactlyInAnyOrderElementsOf(by.sum(new PositionView(view.venues, view.traders, Map.of()), desk, MARKS));
+    }
+
     @Test
     void aVenuesSumHoldsOnlyItsOwnParts() {
         assertThat(sum(Grouping.VENUE)).hasSize(4).allMatch(row -> String.join(",", row.byVenue().keySet()).equals(row.name()));
@@ -67,9 +75,9 @@ class DeskSumsTest {
         SplittableRandom random = new SplittableRandom(1);
         return Desk.of(new DeskChange.Together(List.of(
                 new DeskChange.PutContracts(MARKS.keySet().stream().map(name -> new Contract(name, "", List.of())).toList()),
-                new DeskChange.Resolve(List.of(new Payout("C2", "v1", 10_000, true, 1))),
+                new DeskChange.Resolve(List.of(new Payout("C2", "v1", 10_000, true, 1), new Payout("C4", "", 2_500, false, 1))),
                 new DeskChange.Adjust(IntStream.range(0, 100)
-                        .mapToObj(n -> new Adjustment("a" + n, TRADERS.get(random.nextInt(3)), "C" + random.nextInt(3), "v" + random.nextInt(3),
+                        .mapToObj(n -> new Adjustment("a" + n, TRADERS.get(random.nextInt(3)), "C" + random.nextInt(5), "v" + random.nextInt(3),
                                 random.nextInt(-10_000, 10_000), random.nextInt(10_001), random.nextInt(1_000), "", "", 1))
                         .toList()))));
     }

@@ -1,0 +1,111 @@
+package io.crossvenue.core.position;
+
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import java.util.Arrays;
+import java.util.ArrayList;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.desk.Payout;
+/**
+ * The figures of all positions in one contract, before any payout, kept up to date as each changes. They let the desk's sums
+ * skip the positions themselves. Immutable.
+ */
+final class RunningTotals {
+    // A line has these cells. The first line is of whole positions, and each further one is of one venue's parts.
+    private static final int SIZE = 0;
+    private static final int BASIS = 1;
+    private static final int CASH = 2;
+    private static final int FEES = 3;
+    private static final int COUNT = 4;
+    private static final int NOT_FLAT = 5;
+    private static final int CARRYING = 6;
+    private static final int LINE = 7;
+
+    static final RunningTotals NONE = new RunningTotals(new long[LINE]);
+
+    private final long[] cells;
+
+    /** It takes over the array. */
+    RunningTotals(long[] cells) {
+        this.cells = cells;
+    }
+
+    static int bytes(List<String> venues) {
+        return Long.BYTES * lineOf(venues.size());
+    }
+
+    /** A copy to {@link #add} to, with a line for each of the venues. */
+    long[] draft(List<String> venues) {
+        return Arrays.copyOf(cells, lineOf(venues.size()));
+    }
+
+    /** Adds the position to a draft, or takes it out if the sign is negative. */
+    static void add(long[] draft, TraderPosition position, int sign, List<String> venues) {
+        if (!position.isEmpty()) {
+            add(draft, 0, position.cost(), sign);
+            draft[CARRYING] += position.carried() == 0 ? 0 : sign;
+        }
+        for (TraderPosition.Part part : position.parts()) {
+            int line = lineOf(venues.indexOf(part.venue()));
+            add(draft, line, part.cost(), sign);
+            draft[line + CASH] += sign * part.cashMicros();
+            draft[line + FEES] += sign * part.feesMicros();
+        }
+    }
+
+    /** The venue is given by its place in the list, or as -1 if it has none. */
+    long sizeOn(int venue) {
+        return venue >= 0 && lineOf(venue) < cells.length ? cells[lineOf(venue) + SIZE] : 0;
+    }
+
+    /**
+     * The contract's figures, or each venue's under its name. Null if they depend on how the size is spread among the traders,
+     * which is so with carried size, and while only some venues have paid out.
+     */
+    @Nullable
+    List<Valuation> figures(String contract, boolean byVenue, List<String> venues, Resolution results, long mark, OpenSizes open) {
+        List<Valuation> each = new ArrayList<>();
+        List<TraderPosition.Part> parts = new ArrayList<>();
+        int paid = 0;
+        for (int venue = 0; lineOf(venue) < cells.length; venue++) {
+            int line = lineOf(venue);
+            if (cells[line + COUNT] > 0) {
+                Payout payout = results.isEmpty() ? null : results.on(venues.get(venue));
+                TraderPosition.Part part = new TraderPosition.Part(
+                        venues.get(venue),
+                        cost(line, payout != null),
+                        cells[line + CASH] + (payout == null ? 0 : Sizes.valueMicros(payout.price(), cells[line + SIZE])),
+                        cells[line + FEES]);
+                parts.add(part);
+                paid += payout == null ? 0 : 1;
+                if (byVenue) {
+                    each.add(sum(line, List.of(part), payout != null, mark, OpenSizes.NONE).figures(part.venue()));
+                }
+            }
+        }
+        if (cells[CARRYING] > 0 || (!byVenue && paid > 0 && paid < parts.size())) {
+            return null;
+        }
+        return byVenue ? each : List.of(sum(0, parts, paid > 0, mark, open).figures(contract));
+    }
+
+    private ValuationSum sum(int line, List<TraderPosition.Part> parts, boolean paid, long mark, OpenSizes open) {
+        return ValuationSum.ofTotals(cost(line, paid), parts, open, mark, (int) cells[line + COUNT], paid ? 0 : (int) cells[line + NOT_FLAT]);
+    }
+
+    private Cost cost(int line, boolean paid) {
+        return paid ? Cost.NONE : new Cost(cells[line + SIZE], cells[line + BASIS], 0, 0);
+    }
+
+    private static void add(long[] draft, int line, Cost cost, int sign) {
+        draft[line + SIZE] += sign * cost.size();
+        draft[line + BASIS] += sign * cost.basisMicros();
+        draft[line + COUNT] += sign;
+        draft[line + NOT_FLAT] += cost.size() == 0 ? 0 : sign;
+    }
+
+    private static int lineOf(int venue) {
+        return (1 + venue) * LINE;
+    }
+}
