@@ -33,7 +33,19 @@ The campaign's clusters are all new, so only the archive's own tests and the fol
 A million take 94 MB of heap. A leader's two ledgers share only the rows that have not changed in its term.
 
 The sums were the worst reads. Each kept its venues' sizes in a `TreeMap`. With arrays, in two alternating pairs of runs, the sum by contract fell from 1,550 and 1,950 ms to 1,090 and 1,160, and that by venue from 1,810 and 2,410 to 1,200 and 1,530.
-The sum by trader rose from 590 and 780 to 770 and 880. Running totals for each contract would make three of the sums quick, at a cost to every fill, and have not been tried.
+The sum by trader rose from 590 and 780 to 770 and 880.
+
+Running totals for each contract then made three of the sums quick (`RunningTotals`). These are milliseconds of CPU with a million positions, on two crowded cores, where the same code varied by half between runs.
+
+| | By trader | By contract | By event | By venue | Reading a snapshot |
+|---|--:|--:|--:|--:|--:|
+| Before, two runs | 1,000, 990 | 1,390, 1,260 | 1,400, 1,280 | 1,770, 2,580 | 2,440, 2,000 |
+| Fewer objects for each position, alternating with those | 690, 680 | 1,500, 1,380 | 1,580, 1,130 | 1,660, 1,540 | 1,130, 1,040 |
+| Also running totals, one run | 670 | 57 | 37 | 52 | 1,230 |
+
+The first guess, that allocation was the cost, was wrong for the sums by contract and event. They visit each contract's sum at random, so they probably wait for memory.
+The totals take 11 MB for 30,000 contracts on six venues, and each fill copies its contract's 400 bytes. A contract with carried size, or one that only some venues have paid out, is still summed from its positions.
+A sum by trader needs each position's mark, so it has no totals. No sum runs on the shard's thread.
 
 On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no positions and 2.4 ms with 200. The shard's thread spent 0.12 and 0.64 ms on it. The effect on a busy shard has not been measured.
 

@@ -4,7 +4,6 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.router.shard.desk.DeskBounds;
 import java.util.ArrayList;
@@ -26,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 final class Upload<T> {
     /** Orders wait while a shard applies a step, which for rows scattered over a full desk takes up to 0.1 ms each. */
     private static final int STEP_ROWS = 100;
-
 
     private final DeskEditor editor;
     private final HttpCall call;

@@ -1,7 +1,7 @@
 package io.crossvenue.core.position;
 
-import java.util.ArrayList;
 import io.crossvenue.core.order.GrowingList;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,7 +14,10 @@ public record DeskHolding(long size, OpenSizes tradable, List<String> traders, R
 
     DeskHolding after(String trader, TraderPosition was, TraderPosition now, List<String> venues) {
         RunningTotals next = totals;
-        if (was.isEmpty() != now.isEmpty() || was.carried() != now.carried() || !was.cost().equals(now.cost()) || !was.parts().equals(now.parts())) {
+        if (was.isEmpty() != now.isEmpty()
+                || was.carried() != now.carried()
+                || !was.cost().equals(now.cost())
+                || !was.parts().equals(now.parts())) {
             long[] draft = totals.draft(venues);
             RunningTotals.add(draft, was, -1, venues);
             RunningTotals.add(draft, now, 1, venues);

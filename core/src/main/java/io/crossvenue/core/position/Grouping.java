@@ -1,9 +1,9 @@
 package io.crossvenue.core.position;
 
-import java.util.Arrays;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Resolution;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,8 @@ public enum Grouping {
     /** One shard's sums, of the contracts that are among the marks. */
     public List<Valuation> sum(PositionView view, Desk desk, Map<String, Long> marks) {
         Map<String, InContract> contracts = new HashMap<>();
-        marks.forEach((name, mark) -> contracts.put(name, new InContract(desk.ends().resolution(name), mark)));
+        marks.forEach(
+                (name, mark) -> contracts.put(name, new InContract(desk.ends().resolution(name), mark)));
         Map<String, ValuationSum> sums = new HashMap<>();
         if (this != TRADER) {
             addTotals(view, desk, contracts, sums);
@@ -34,14 +35,22 @@ public enum Grouping {
     }
 
     /** Adds the contracts whose running totals are enough, and takes them out of the map. */
-    private void addTotals(PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
+    private void addTotals(
+            PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
         for (int i = 0; i < view.holdings.size(); i++) {
             String name = view.contractNames.get(i);
             DeskHolding held = view.holdings.get(i);
             InContract contract = contracts.get(name);
             List<Valuation> found = contract == null
                     ? null
-                    : held.totals().figures(groupOf(name, desk), this == VENUE, view.venues, contract.results, contract.mark, held.tradable());
+                    : held.totals()
+                            .figures(
+                                    groupOf(name, desk),
+                                    this == VENUE,
+                                    view.venues,
+                                    contract.results,
+                                    contract.mark,
+                                    held.tradable());
             if (found != null) {
                 found.forEach(row -> sumOf(sums, row.name()).add(row));
                 contracts.remove(name);
@@ -49,7 +58,8 @@ public enum Grouping {
         }
     }
 
-    private void addPositions(PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
+    private void addPositions(
+            PositionView view, Desk desk, Map<String, InContract> contracts, Map<String, ValuationSum> sums) {
         view.forEach(contracts::get, (trader, contract, position) -> {
             switch (this) {
                 case TRADER -> sumOf(sums, trader).addApart(position, contract.results, contract.mark);
@@ -79,7 +89,9 @@ public enum Grouping {
     private static final class InContract {
         final Resolution results;
         final long mark;
-        @Nullable ValuationSum[] sums = new ValuationSum[1];
+
+        @Nullable
+        ValuationSum[] sums = new ValuationSum[1];
 
         InContract(Resolution results, long mark) {
             this.results = results;
@@ -100,7 +112,9 @@ public enum Grouping {
 
         void addByVenue(TraderPosition position, List<String> venues) {
             for (TraderPosition.Part part : position.parts()) {
-                add(1 + venues.indexOf(part.venue()), new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE));
+                add(
+                        1 + venues.indexOf(part.venue()),
+                        new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE));
             }
             if (position.carried() != 0) {
                 add(0, TraderPosition.NONE.plusCarried(position.carried()));

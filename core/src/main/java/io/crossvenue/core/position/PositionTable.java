@@ -6,7 +6,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +32,8 @@ final class PositionTable {
         for (PositionState.OfTrader stored : state.traders()) {
             List<String> shared = new ArrayList<>(stored.contracts().size());
             for (int i = 0; i < stored.contracts().size(); i++) {
-                DeskHolding.Builder sum = sums.computeIfAbsent(stored.contracts().get(i), name -> new DeskHolding.Builder(name, venues));
+                DeskHolding.Builder sum =
+                        sums.computeIfAbsent(stored.contracts().get(i), name -> new DeskHolding.Builder(name, venues));
                 byte[] row = stored.rows().get(i);
                 shared.add(sum.contract);
                 count(stored.trader(), sum.contract, row, 1);
@@ -84,7 +84,10 @@ final class PositionTable {
     /** Of one trader, or of all if the name is empty. */
     PositionView view(String trader) {
         Portfolio own = traders.get(trader);
-        return new PositionView(venues, trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own), trader.isEmpty() ? contracts : Map.of());
+        return new PositionView(
+                venues,
+                trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own),
+                trader.isEmpty() ? contracts : Map.of());
     }
 
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {

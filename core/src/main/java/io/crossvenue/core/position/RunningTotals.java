@@ -1,12 +1,13 @@
 package io.crossvenue.core.position;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.money.Sizes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The figures of all positions in one contract, before any payout, kept up to date as each changes. They let the desk's sums
  * skip the positions themselves. Immutable.
@@ -64,7 +65,8 @@ final class RunningTotals {
      * which is so with carried size, and while only some venues have paid out.
      */
     @Nullable
-    List<Valuation> figures(String contract, boolean byVenue, List<String> venues, Resolution results, long mark, OpenSizes open) {
+    List<Valuation> figures(
+            String contract, boolean byVenue, List<String> venues, Resolution results, long mark, OpenSizes open) {
         List<Valuation> each = new ArrayList<>();
         List<TraderPosition.Part> parts = new ArrayList<>();
         int paid = 0;
@@ -75,12 +77,14 @@ final class RunningTotals {
                 TraderPosition.Part part = new TraderPosition.Part(
                         venues.get(venue),
                         cost(line, payout != null),
-                        cells[line + CASH] + (payout == null ? 0 : Sizes.valueMicros(payout.price(), cells[line + SIZE])),
+                        cells[line + CASH]
+                                + (payout == null ? 0 : Sizes.valueMicros(payout.price(), cells[line + SIZE])),
                         cells[line + FEES]);
                 parts.add(part);
                 paid += payout == null ? 0 : 1;
                 if (byVenue) {
-                    each.add(sum(line, List.of(part), payout != null, mark, OpenSizes.NONE).figures(part.venue()));
+                    each.add(sum(line, List.of(part), payout != null, mark, OpenSizes.NONE)
+                            .figures(part.venue()));
                 }
             }
         }
@@ -91,7 +95,13 @@ final class RunningTotals {
     }
 
     private ValuationSum sum(int line, List<TraderPosition.Part> parts, boolean paid, long mark, OpenSizes open) {
-        return ValuationSum.ofTotals(cost(line, paid), parts, open, mark, (int) cells[line + COUNT], paid ? 0 : (int) cells[line + NOT_FLAT]);
+        return ValuationSum.ofTotals(
+                cost(line, paid),
+                parts,
+                open,
+                mark,
+                (int) cells[line + COUNT],
+                paid ? 0 : (int) cells[line + NOT_FLAT]);
     }
 
     private Cost cost(int line, boolean paid) {

@@ -1,11 +1,11 @@
 package io.crossvenue.core.position;
 
-import java.util.List;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Side;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
@@ -34,7 +34,8 @@ final class ValuationSum {
     private int valued;
 
     /** Of so many positions in one contract, none with carried size, whose figures have been added up and paid out. */
-    static ValuationSum ofTotals(Cost cost, List<TraderPosition.Part> parts, OpenSizes open, long mark, int count, int notFlat) {
+    static ValuationSum ofTotals(
+            Cost cost, List<TraderPosition.Part> parts, OpenSizes open, long mark, int count, int notFlat) {
         ValuationSum sum = new ValuationSum();
         sum.add(new TraderPosition(cost, parts, 0, OpenSizes.NONE), Resolution.NONE, mark);
         sum.openBuy = open.all(Side.BUY);
