@@ -349,6 +349,21 @@ class SharedLevelTest {
     }
 
     @Test
+    void aMissThatOnlyAQueryFoundDoesNotHideSizeThatHasComeSince() {
+        shard.a.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        long order = shard.buy(TimeInForce.IOC);
+        shard.waitMillis(80);
+        shard.a.asks(5_000, 300);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(20);
+
+        shard.a.answers(ChildState.CANCELLED, 0);
+
+        assertThat(pricesOf(order)).containsExactly(5_000, 5_000);
+    }
+
+    @Test
     void aFillThatOnlyAQueryFoundIsNotCountedTwice() {
         shard.a.asks(5_000, 200);
         shard.b.asks(5_100, 100);

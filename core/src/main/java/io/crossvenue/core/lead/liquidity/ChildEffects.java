@@ -121,11 +121,13 @@ public final class ChildEffects {
         if (stoppedAtOwn(child)) {
             book.stoppedAtOwn(ours.side(), ours.price());
         } else if (!ours.resting() && child.state() == ChildState.CANCELLED) {
-            // An answer does not say when the child ended. It is taken to have been on time, or size that is back since
+            // An answer does not say when the child ended. It is taken to have had a usual trip, or size that is back since
             // would be hidden.
             long byMicros = when.exact() || arrival == null
                     ? when.venueMicros()
-                    : Math.min(when.venueMicros(), arrival.venueMicros());
+                    : Math.min(
+                            when.venueMicros(),
+                            arrival.earliestMicros() + liquidity.gateway(child).timing().usualRoundTripNs() / 1_000);
             book.markGone(ours.side(), ours.price(), byMicros);
             book.doubtOvertakers(ours.side(), ours.price(), when.venueMicros());
         }
