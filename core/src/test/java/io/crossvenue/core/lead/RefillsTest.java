@@ -54,12 +54,7 @@ class RefillsTest {
 
     @Test
     void farVenuesLengthenTheWait() {
-        for (int i = 0; i < 20; i++) {
-            shard.a.asks(5_000, 833);
-            shard.submit(terms(Side.BUY, 833, 5_200, TimeInForce.IOC));
-            shard.waitMillis(200);
-            fillsAndTheFeedShowsIt();
-        }
+        learnThatATripToATakes200Millis();
 
         assertThat(lifeMillis(sweep(1_250, 30_000, 5_200))).isBetween(370L, 380L);
     }
@@ -87,6 +82,24 @@ class RefillsTest {
         assertThat(shard.a.orders).hasSize(children);
     }
 
+    @ParameterizedTest
+    @CsvSource({"30, 2", "180, 1"})
+    void itTakesARefillForNothingWhileAFarVenueHasYetToAnswer(long millis, int childrenOnB) {
+        learnThatATripToATakes200Millis();
+        shard.a.asks(5_000, 10);
+        shard.b.asks(5_000, 10);
+        shard.buy(TimeInForce.IOC);
+        shard.b.asks(5_000, 0);
+        shard.b.feedCatchesUp();
+        shard.b.reports(ChildState.FILLED, 10, ScriptedVenue.fill("b", 10));
+        shard.waitMillis(millis);
+
+        shard.b.asks(5_000, 10);
+        shard.waitMillis(5);
+
+        assertThat(shard.b.orders).hasSize(childrenOnB);
+    }
+
     @Test
     void whatItWouldPayForSpeedComesOffThatWorth() {
         shard.change(new DeskChange.PutTraders(
@@ -105,6 +118,15 @@ class RefillsTest {
         shard.a.reports(ChildState.REJECTED, 0);
 
         assertThat(shard.a.orders).hasSize(2);
+    }
+
+    private void learnThatATripToATakes200Millis() {
+        for (int i = 0; i < 20; i++) {
+            shard.a.asks(5_000, 714);
+            shard.submit(terms(Side.BUY, 714, 5_200, TimeInForce.IOC));
+            shard.waitMillis(200);
+            fillsAndTheFeedShowsIt();
+        }
     }
 
     private long sweep(long shown, long size, int limit) {

@@ -63,9 +63,9 @@ final class OrderPlanner {
         }
         TakingPlan takes = takes(order, taker);
         List<PlanStep> steps = new ArrayList<>(
-                refills.overdue(order, taker, takes) || recalls.shouldReturn(order, taker, takes.choice.offers())
+                recalls.shouldReturn(order, taker, takes.choice.offers())
                         ? List.of()
-                        : takes.steps);
+                        : refills.worthwhile(order, taker, takes));
         long waiting = 0;
         long going = 0;
         for (PlanStep step : steps) {

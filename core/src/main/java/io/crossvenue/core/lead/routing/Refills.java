@@ -25,13 +25,13 @@ final class Refills {
     private static final long HORIZON_NS = OrderTime.WORK_FOR_NS / 10;
 
     /** An order that can win as much as so many usual orders waits for the horizon. Twice as much is worth four times as long. */
-    private static final int ORDERS_PER_HORIZON = 6;
+    private static final int ORDERS_PER_HORIZON = 7;
 
     /** Where venues are so far that so many trips take longer than the horizon, every wait is longer in proportion. */
     private static final int TRIPS_PER_HORIZON = 10;
 
     /** A new leader assumes this worth of a usual order, with the weight of so many orders. */
-    private static final double WORTH_GUESS_MICROS = 25e6;
+    private static final double WORTH_GUESS_MICROS = 150e6 / ORDERS_PER_HORIZON;
 
     private static final int GUESS_ORDERS = 100;
     private static final int ORDERS_REMEMBERED = 5_000;
@@ -66,7 +66,23 @@ final class Refills {
 
     /** How much longer the order goes on. It is 0 or less once it should end. */
     long leftNs(Order order, Taker taker) {
+        return Math.max(worthLeftNs(order, taker), answersDueNs(order) - fewTripsNs(order));
+    }
+
+    private long worthLeftNs(Order order, Taker taker) {
         return waitNs(order, taker) - taker.work().ageNs(taker.nowNs());
+    }
+
+    /** How long the order will probably last anyway, for the children that it has out. */
+    private long answersDueNs(Order order) {
+        long ns = 0;
+        for (Child child : order.unsettledChildren()) {
+            long ageNs = Math.abs(proposals.atMicros() - child.createdAtMicros()) * 1_000;
+            if (!child.state().ended()) {
+                ns = Math.max(ns, liquidity.gateway(child).timing().roundTripNs(0.5) - ageNs);
+            }
+        }
+        return ns;
     }
 
     private long waitNs(Order order, Taker taker) {
@@ -115,8 +131,20 @@ final class Refills {
         return size;
     }
 
+    /** The plan's steps. If it is {@link #overdue}, only the children that will be answered before those that are out. */
+    List<PlanStep> worthwhile(Order order, Taker taker, TakingPlan plan) {
+        if (!overdue(order, taker, plan)) {
+            return plan.steps;
+        }
+        long dueNs = answersDueNs(order);
+        return plan.steps.stream()
+                .filter(step -> step instanceof PlanStep.Take take
+                        && liquidity.gateway(take.leg().book()).timing().usualRoundTripNs() < dueNs)
+                .toList();
+    }
+
     /** Whether the plan would only go back to levels that the order has emptied, with its time for that up and without completing it. */
-    boolean overdue(Order order, Taker taker, TakingPlan plan) {
+    private boolean overdue(Order order, Taker taker, TakingPlan plan) {
         if (plan.steps.isEmpty() || !taker.work().misses.emptiedAny()) {
             return false;
         }
@@ -124,7 +152,7 @@ final class Refills {
         return Offer.size(legs) < taker.size()
                 && emptied(taker, legs)
                 && plan.waits().stream().allMatch(wait -> emptied(taker, wait.wanted()))
-                && leftNs(order, taker) <= 0;
+                && worthLeftNs(order, taker) <= 0;
     }
 
     private static boolean emptied(Taker taker, List<Offer> legs) {

@@ -19,10 +19,10 @@
  * are enough. A quote shows only the first of them.
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
- * took to return. If it can expect to win as much as six of the desk's usual orders, it waits 500 ms, or ten round
+ * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
  * trips if they take longer. Twice the win is worth four times the wait. The leader learns from earlier orders what
  * they are worth, and how quickly size comes back. An order that finds all the size claimed waits for a few round
- * trips.
+ * trips. While a far venue has yet to answer, any order takes what comes back on nearer ones.
  *
  * <p>An {@code ioc} order leaves a venue alone after three rejected or lost children in a row. Such children do not
  * count against an order's cap on children. A {@code deadline} venue gets three more tries if the children missed their
