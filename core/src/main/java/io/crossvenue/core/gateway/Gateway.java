@@ -218,7 +218,7 @@ public final class Gateway {
 
     /** And no later than this, unless it is held up or lost. */
     public long usualLastArrivalMicros() {
-        return firstArrivalMicros() + (2 * timing.usualRoundTripNs() + ARRIVAL_MARGIN_NS) / 1_000;
+        return firstArrivalMicros() + (timing.usualRoundTripNs() * 5 / 4 + ARRIVAL_MARGIN_NS) / 1_000;
     }
 
     /** The age of its session, or 0 without one. */

@@ -364,6 +364,20 @@ class SharedLevelTest {
     }
 
     @Test
+    void aChildWhoseReportIsOverdueHidesNoRefill() {
+        TestShard none = new TestShard(Finality.NONE);
+        none.a.asks(5_000, 100);
+        none.b.asks(5_100, 100);
+        none.buy(TimeInForce.IOC);
+        none.waitMillis(80);
+        none.a.feedCatchesUp();
+
+        none.buy(TimeInForce.IOC);
+
+        assertThat(none.a.orders).hasSize(2);
+    }
+
+    @Test
     void aFillThatOnlyAQueryFoundIsNotCountedTwice() {
         shard.a.asks(5_000, 200);
         shard.b.asks(5_100, 100);

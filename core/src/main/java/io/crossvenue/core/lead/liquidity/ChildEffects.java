@@ -121,20 +121,21 @@ public final class ChildEffects {
         if (stoppedAtOwn(child)) {
             book.stoppedAtOwn(ours.side(), ours.price());
         } else if (!ours.resting() && child.state() == ChildState.CANCELLED) {
-            // An answer does not say when the child ended. It is taken to have had a usual trip, or size that is back since
-            // would be hidden.
-            long byMicros = when.exact() || arrival == null
-                    ? when.venueMicros()
-                    : Math.min(
-                            when.venueMicros(),
-                            arrival.earliestMicros() + liquidity.gateway(child).timing().usualRoundTripNs() / 1_000);
-            book.markGone(ours.side(), ours.price(), byMicros);
+            book.markGone(ours.side(), ours.price(), fellShortMicros(child, when));
             book.doubtOvertakers(ours.side(), ours.price(), when.venueMicros());
         }
         liquidity.closed(order, child);
         liquidity.costs.ended(order, child);
         liquidity.restingSizes.ended(order, child);
         sweep.childEnded(book, liquidity.feed(child.venue()));
+    }
+
+    /** An answer does not say when a child ended. It is taken to have had a usual trip, or size that is back since would be hidden. */
+    private long fellShortMicros(Child child, Moment when) {
+        Gateway gateway = liquidity.gateway(child);
+        long ageMicros = Math.abs(child.endedAtMicros() - child.createdAtMicros());
+        long usualMicros = gateway.firstArrivalMicros() - ageMicros + gateway.timing().usualRoundTripNs() / 1_000;
+        return when.exact() ? when.venueMicros() : Math.min(when.venueMicros(), Math.max(when.earliestMicros(), usualMicros));
     }
 
     /** Whether its venue ended a taker because it had reached one of the desk's resting children. */
