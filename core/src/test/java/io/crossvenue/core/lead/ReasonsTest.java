@@ -190,7 +190,7 @@ class ReasonsTest {
         for (int refill = 0; refill < 600; refill++) {
             ScriptedVenue taken = refill % 2 == 0 ? shard.a : shard.b;
             (refill % 2 == 0 ? shard.b : shard.a).asks(5_000, 10);
-            shard.waitMillis(2);
+            shard.waitMillis(30);
             assertThat(taken.child().sizeHundredths()).isEqualTo(10_00);
             taken.reports(FILLED, 10, ScriptedVenue.fill("x" + refill, 10));
             taken.asks(5_000, 0);

@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.venue.VenueOrder;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -98,6 +99,20 @@ class RefillsTest {
         shard.waitMillis(5);
 
         assertThat(shard.b.orders).hasSize(childrenOnB);
+    }
+
+    @Test
+    void smallPiecesAreKeptFromLaterOrdersAndTakenTogether() {
+        sweep(5_000, 30_000, 5_200);
+        for (int pieces = 1; pieces <= 5; pieces++) {
+            shard.a.asks(5_000, 10L * pieces);
+            shard.waitMillis(5);
+        }
+        shard.buy(TimeInForce.IOC);
+        shard.waitMillis(30);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(5_000_00L, 50_00L);
+        assertThat(shard.order(2).children()).isEmpty();
     }
 
     @Test

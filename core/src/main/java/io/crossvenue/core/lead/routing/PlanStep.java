@@ -71,6 +71,8 @@ sealed interface PlanStep {
         COLLEAGUES_LEAVING,
         /** A close of its trader's has a child for the same part of the position, which must end first. */
         CLOSE_LEAVING,
+        /** The size is a small piece of what is coming back, and one child will take several. */
+        GATHERING,
         /** Nothing is on offer, but size that a claim, a feed or a busy venue now hides may come free. */
         HIDDEN_SIZE,
         /** None of the order's venues has sent its book yet. */

@@ -48,6 +48,9 @@ final class Refills {
     /** A first child that found next to nothing must not make a market seem to refill without end. */
     private static final double RETURNS_MAX = 8;
 
+    /** Other firms may take a small piece that is held for longer. */
+    private static final long GAP_MAX_NS = HORIZON_NS / 10;
+
     private final Proposals proposals;
     private final Liquidity liquidity;
 
@@ -131,11 +134,16 @@ final class Refills {
         return size;
     }
 
-    /** The plan's steps. If it is {@link #overdue}, only the children that will be answered before those that are out. */
+    /** The steps of the plan that are worth their time and their messages. */
     List<PlanStep> worthwhile(Order order, Taker taker, TakingPlan plan) {
-        if (!overdue(order, taker, plan)) {
+        if (plan.steps.isEmpty() || order.children().isEmpty() || Offer.size(plan.legs()) >= taker.size()) {
             return plan.steps;
+        } else if (!overdue(order, taker, plan)) {
+            long staysNs = OrderWork.patient(order.terms()) ? taker.time().waitNs() : worthLeftNs(order, taker);
+            long gapNs = Math.min(GAP_MAX_NS, fewTripsNs(order));
+            return SmallPieces.gather(order, plan, proposals.atMicros(), gapNs, staysNs);
         }
+        // A child costs no time if it is answered before those that are out.
         long dueNs = answersDueNs(order);
         return plan.steps.stream()
                 .filter(step -> step instanceof PlanStep.Take take
@@ -143,14 +151,10 @@ final class Refills {
                 .toList();
     }
 
-    /** Whether the plan would only go back to levels that the order has emptied, with its time for that up and without completing it. */
+    /** Whether the plan would only go back to levels that the order has emptied, with its time for that up. */
     private boolean overdue(Order order, Taker taker, TakingPlan plan) {
-        if (plan.steps.isEmpty() || !taker.work().misses.emptiedAny()) {
-            return false;
-        }
-        List<Offer> legs = plan.legs();
-        return Offer.size(legs) < taker.size()
-                && emptied(taker, legs)
+        return taker.work().misses.emptiedAny()
+                && emptied(taker, plan.legs())
                 && plan.waits().stream().allMatch(wait -> emptied(taker, wait.wanted()))
                 && worthLeftNs(order, taker) <= 0;
     }

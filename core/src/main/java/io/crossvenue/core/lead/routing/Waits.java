@@ -131,7 +131,7 @@ final class Waits {
             events.accept(RoutingEvent.ORDER_WAITED_FOR_VENUE);
         }
         switch (wait.reason()) {
-            case CHEAPER_SIZE_IN_DOUBT, CLOSE_LEAVING -> {
+            case CHEAPER_SIZE_IN_DOUBT, CLOSE_LEAVING, GATHERING -> {
                 wait.held().forEach(leg -> liquidity.holdWhileWaiting(owner(order), order, leg));
             }
             case VENUE_BUSY -> {

@@ -24,6 +24,9 @@
  * they are worth, and how quickly size comes back. An order that finds all the size claimed waits for a few round
  * trips. While a far venue has yet to answer, any order takes what comes back on nearer ones.
  *
+ * <p>An order that goes on anyway holds a piece of under a fifth of what it lacks, until a few round trips after its last
+ * child to that venue, or 50 ms. One child then takes several pieces.
+ *
  * <p>An {@code ioc} order leaves a venue alone after three rejected or lost children in a row. Such children do not
  * count against an order's cap on children. A {@code deadline} venue gets three more tries if the children missed their
  * deadlines, since the router chose those. A deadline allows for a commit and a trip. Each allowance doubles when it
