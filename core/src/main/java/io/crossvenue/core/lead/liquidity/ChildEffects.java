@@ -134,8 +134,11 @@ public final class ChildEffects {
     private long fellShortMicros(Child child, Moment when) {
         Gateway gateway = liquidity.gateway(child);
         long ageMicros = Math.abs(child.endedAtMicros() - child.createdAtMicros());
-        long usualMicros = gateway.firstArrivalMicros() - ageMicros + gateway.timing().usualRoundTripNs() / 1_000;
-        return when.exact() ? when.venueMicros() : Math.min(when.venueMicros(), Math.max(when.earliestMicros(), usualMicros));
+        long usualMicros =
+                gateway.firstArrivalMicros() - ageMicros + gateway.timing().usualRoundTripNs() / 1_000;
+        return when.exact()
+                ? when.venueMicros()
+                : Math.min(when.venueMicros(), Math.max(when.earliestMicros(), usualMicros));
     }
 
     /** Whether its venue ended a taker because it had reached one of the desk's resting children. */

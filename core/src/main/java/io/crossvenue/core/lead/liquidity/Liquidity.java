@@ -204,6 +204,11 @@ public final class Liquidity {
         return gateways.apply(child.venue());
     }
 
+    /** The usual round trip to the book's venue. */
+    public long tripNs(Book book) {
+        return gateway(book).timing().usualRoundTripNs();
+    }
+
     public ListingRules rules(Book book) {
         return refusedTerms.applyTo(book, statedRules(book));
     }
@@ -276,6 +281,12 @@ public final class Liquidity {
             }
         }
         return null;
+    }
+
+    /** What a taker pays for each contract at a price of YES, with the fee, in millionths. */
+    public long netCost(Book book, Side taker, int price) {
+        return taker.cost(
+                Offer.level(book, rules(book), Outcome.YES, taker, price, 0).netMicros());
     }
 
     /** Whether some feed has yet to show what the desk's children on this side did to its book. */

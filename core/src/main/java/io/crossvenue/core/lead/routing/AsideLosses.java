@@ -117,6 +117,6 @@ final class AsideLosses {
     }
 
     long slowRoundTripNs(Book book) {
-        return 2 * liquidity.gateway(book).timing().usualRoundTripNs();
+        return 2 * liquidity.tripNs(book);
     }
 }

@@ -111,12 +111,12 @@ public final class Colleagues {
                 ? List.of()
                 : toAsk(book, levels).limit(ASKED_AT_ONCE).toList();
         if (asked.isEmpty()) {
-            return List.of(new PlanStep.Take(leg));
+            return List.of(new PlanStep.Take(leg, taker.terms()));
         }
         long savingMicros = choice.savingsMicros.getOrDefault(book, 0L);
         int count = count(levels);
         if (passesOwn(book, count)) {
-            return List.of(new PlanStep.Recall(book, asked, savingMicros, null), new PlanStep.Take(leg));
+            return List.of(new PlanStep.Recall(book, asked, savingMicros, null), new PlanStep.Take(leg, taker.terms()));
         }
         List<Offer> front = front(taker, leg);
         long forNs = Math.min(cancelsNs(book, count) + WAIT_NS, taker.time().asideNs());
@@ -125,7 +125,7 @@ public final class Colleagues {
                 Planner.without(List.of(leg), front).get(0),
                 forNs);
         PlanStep recall = new PlanStep.Recall(book, asked, savingMicros, wait);
-        return front.isEmpty() ? List.of(recall) : List.of(new PlanStep.Take(front.get(0)), recall);
+        return front.isEmpty() ? List.of(recall) : List.of(new PlanStep.Take(front.get(0), taker.terms()), recall);
     }
 
     /** The part of a leg that no colleague hides. It is empty unless both that and the rest are large enough for a child. */

@@ -27,6 +27,7 @@ final class OrderPlanner {
     private final Offers offers;
     private final TakingPlanner taking;
     private final Refills refills;
+    private final FreeReach reach;
     private final MarketSurvey survey;
     private final RestingPlacement resting;
     private final ReservedPrices reserved;
@@ -49,6 +50,7 @@ final class OrderPlanner {
         this.offers = offers;
         this.taking = taking;
         this.refills = refills;
+        reach = new FreeReach(liquidity, offers.caps);
         this.survey = survey;
         this.resting = resting;
         this.reserved = reserved;
@@ -66,6 +68,7 @@ final class OrderPlanner {
                 recalls.shouldReturn(order, taker, takes.choice.offers())
                         ? List.of()
                         : refills.worthwhile(order, taker, takes));
+        reach.extend(taker, steps);
         long waiting = 0;
         long going = 0;
         for (PlanStep step : steps) {

@@ -4,6 +4,7 @@ import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +15,11 @@ sealed interface PlanStep {
      * Sends a child for the leg.
      *
      * @param paidForSpeedMicros how much more it costs than the size that the order would have had to wait for
+     * @param price of the order's outcome. It may reach past the leg.
      */
-    record Take(Offer leg, long paidForSpeedMicros) implements PlanStep {
-        Take(Offer leg) {
-            this(leg, 0);
+    record Take(Offer leg, long paidForSpeedMicros, int price) implements PlanStep {
+        Take(Offer leg, Terms terms) {
+            this(leg, 0, leg.childPrice(terms));
         }
     }
 

@@ -118,7 +118,7 @@ final class Refills {
     /** The slowest venue's round trip, unless that is far beyond the others'. */
     private long fewTripsNs(Order order) {
         long[] tripsNs = liquidity.books(order).stream()
-                .mapToLong(book -> liquidity.gateway(book).timing().usualRoundTripNs())
+                .mapToLong(liquidity::tripNs)
                 .sorted()
                 .toArray();
         return Math.min(tripsNs[tripsNs.length - 1], 3 * tripsNs[(tripsNs.length - 1) / 2]);
@@ -147,7 +147,7 @@ final class Refills {
         long dueNs = answersDueNs(order);
         return plan.steps.stream()
                 .filter(step -> step instanceof PlanStep.Take take
-                        && liquidity.gateway(take.leg().book()).timing().usualRoundTripNs() < dueNs)
+                        && liquidity.tripNs(take.leg().book()) < dueNs)
                 .toList();
     }
 

@@ -15,7 +15,6 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.plan.Offer;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -196,8 +195,7 @@ public final class RestingPlacement {
         long front = side.cost(queue.depth() > 0 ? queue.price(0) : side == Side.BUY ? 0 : Dollars.ONE);
         boolean blocked =
                 liquidity.own(book).meets(side.opposite(), (int) side.cost(Math.min(front, side.cost(yesPrice))));
-        return side.cost(Offer.level(book, liquidity.rules(book), Outcome.YES, side, yesPrice, 0)
-                        .netMicros())
+        return liquidity.netCost(book, side, yesPrice)
                 - front * Dollars.MICROS_PER_PRICE_UNIT
                 + (blocked ? ALREADY_BLOCKED_MICROS : 0);
     }

@@ -80,7 +80,7 @@ final class RiskyOffers {
     }
 
     private long tripNs(Offer offer) {
-        return liquidity.gateway(offer.book()).timing().usualRoundTripNs();
+        return liquidity.tripNs(offer.book());
     }
 
     private static boolean cameBackShort(Order order, String venue) {

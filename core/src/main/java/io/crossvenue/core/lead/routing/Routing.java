@@ -345,8 +345,7 @@ public final class Routing implements Decisions.Decider {
 
     private void take(Order order, OrderWork work, PlanStep.Take take) {
         Offer leg = take.leg();
-        Child child = send(
-                order, work, leg.book(), leg.childPrice(order.terms()), leg.size(), false, take.paidForSpeedMicros());
+        Child child = send(order, work, leg.book(), take.price(), leg.size(), false, take.paidForSpeedMicros());
         if (child != null) {
             liquidity.reserveForChild(child.id(), order, leg);
             refills.claimed(order, work, leg);

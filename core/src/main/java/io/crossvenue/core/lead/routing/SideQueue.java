@@ -226,8 +226,7 @@ final class SideQueue {
     }
 
     private long netCost(Book book, int price) {
-        return side.cost(Offer.level(book, liquidity.rules(book), Outcome.YES, side, price, 0)
-                .netMicros());
+        return liquidity.netCost(book, side, price);
     }
 
     private long pastLimit(Order order) {

@@ -46,7 +46,7 @@ final class TakingPlanner {
                 for (PlanStep step : colleagues.take(taker, leg, choice)) {
                     steps.add(
                             paidMicros > 0 && step instanceof PlanStep.Take take
-                                    ? new PlanStep.Take(take.leg(), paidMicros)
+                                    ? new PlanStep.Take(take.leg(), paidMicros, take.price())
                                     : step);
                 }
                 continue;

@@ -12,7 +12,8 @@
  * next tick.
  *
  * <p>A child has the price of its dearest level. So a last fraction or a fee's rounding takes it to a dearer level only
- * if that saves more than the whole child could lose there.
+ * if that saves more than the whole child could lose there. On a far venue, its price also reaches the levels behind that
+ * which are cheaper than anything left elsewhere, so that a miss needs no second trip.
  *
  * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
  * only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32
