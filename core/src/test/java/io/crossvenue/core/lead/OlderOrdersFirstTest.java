@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import io.crossvenue.core.desk.ListingTerms;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -82,7 +83,19 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
+void anOrderThatIsTooSmallForTheSizeDoesNotHideItFromMoreTimidOnes() {
+shard.market.feed("B").publish(0, new ListingTerms(100, 5_00, null));
+rest(terms(BUY, 1, 5_300, GTC));
+long older = shard.restOnA();
+shard.b.asks(5_000, 100);
+
+assertThat(takenBy(shard.buy(IOC))).isEmpty();
+
+shard.a.reports(CANCELLED, 0);
+assertThat(takenBy(older)).containsExactly("100 at 5000");
+}
+
+@Test void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
         assertThat(movesBeforeNewOrders(1_500)).isEqualTo(new OlderOrdersFirstTest().movesBeforeNewOrders(400));
     }
 

@@ -7,7 +7,7 @@ import io.crossvenue.core.lead.jobs.PacedJobs;
 import io.crossvenue.core.lead.jobs.Place;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.lead.routing.ChildRecalls;
+import io.crossvenue.core.lead.routing.Moves;
 import io.crossvenue.core.lead.routing.Routing;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
@@ -322,35 +322,35 @@ public final class ContractQueue implements Book.Watcher {
     private boolean reviewBriefly(Place place) {
         long nowNs = context.time.nowNs();
         looksPaidNs = nowNs + Math.min(2 * GATHER_MAX_NS, Math.max(0, looksPaidNs - nowNs) + LOOK_EACH_NS);
-        ChildRecalls.Review outcome = review(place, movesSinceRound >= MOVES_UNSPARING);
-        if (outcome == ChildRecalls.Review.PASSED_OVER) {
+        Moves.Review outcome = review(place, movesSinceRound >= MOVES_UNSPARING);
+        if (outcome == Moves.Review.PASSED_OVER) {
             passes++;
-        } else if (outcome != ChildRecalls.Review.NOT_ASKED) {
+        } else if (outcome != Moves.Review.NOT_ASKED) {
             passes = 0;
         }
         if (passes == PASSES_MAX) {
             passes = 0;
             return false;
         }
-        return outcome != ChildRecalls.Review.NOTHING_OFFERED;
+        return outcome != Moves.Review.NOTHING_OFFERED;
     }
 
     private boolean reviewInRound(Place place) {
         reviewDebtNs += ROUND_EACH_NS;
-        return review(place, false) != ChildRecalls.Review.NOTHING_OFFERED;
+        return review(place, false) != Moves.Review.NOTHING_OFFERED;
     }
 
-    private ChildRecalls.Review review(Place place, boolean sparing) {
-        ChildRecalls.Review outcome = context.routing.recalls.review(order(place), sparing);
-        if (outcome == ChildRecalls.Review.MOVED) {
+    private Moves.Review review(Place place, boolean sparing) {
+        Moves.Review outcome = context.routing.moves.review(order(place), sparing);
+        if (outcome == Moves.Review.MOVED) {
             movesSinceRound++;
             context.decisions.reviews.actedOn(place.order());
-        } else if (outcome == ChildRecalls.Review.HAS_FREE_SIZE) {
+        } else if (outcome == Moves.Review.HAS_FREE_SIZE) {
             offering = true;
             boolean takes =
                     sendsNow(context.decisions.reviews, place) || context.routing.scheduler.waitsToTake(place.order());
             offering = false;
-            return takes ? outcome : ChildRecalls.Review.PASSED_OVER;
+            return takes ? outcome : Moves.Review.PASSED_OVER;
         }
         return outcome;
     }

@@ -16,23 +16,7 @@ import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;
 
 /** Draws the lessons from the way that a child ended: for the book, for its listing's terms, and for its order. */
-public final class ChildEnds {
-    private static final String INVALID = "invalid";
-    /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
-    private static final long SHORT_LIFE_MICROS = 1_000_000;
-    /** Up to here a cap stays exact, and the usual order logs nothing more. */
-    private static final int FILLED_CHILDREN_COUNTED = 250;
-
-    private final Proposals proposals;
-    private final Liquidity liquidity;
-    private final OrderScheduler scheduler;
-    private final Holds holds;
-    private final ReservedPrices reserved;
-    private final SteppingAside aside;
-    private final ChildEffects effects;
-    private final Time time;
-
-    ChildEnds(
+public record ChildEnds(
             Proposals proposals,
             Liquidity liquidity,
             OrderScheduler scheduler,
@@ -41,15 +25,13 @@ public final class ChildEnds {
             SteppingAside aside,
             ChildEffects effects,
             Time time) {
-        this.proposals = proposals;
-        this.liquidity = liquidity;
-        this.scheduler = scheduler;
-        this.holds = holds;
-        this.reserved = reserved;
-        this.aside = aside;
-        this.effects = effects;
-        this.time = time;
-    }
+    private static final String INVALID = "invalid";
+    /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
+    private static final long SHORT_LIFE_MICROS = 1_000_000;
+    /** Up to here a cap stays exact, and the usual order logs nothing more. */
+    private static final int FILLED_CHILDREN_COUNTED = 250;
+
+
 
     /** Call it once the ledger holds the child's end, and before its gateway forgets it. */
     public void ended(long number, Child child, Moment when) {

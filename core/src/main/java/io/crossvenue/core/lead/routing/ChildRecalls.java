@@ -28,14 +28,11 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /**
- * Fetches resting children back: to take size elsewhere, to rest at a better price, or because they may not stay. Safety
+ * Fetches resting children back: for an amendment, to rest at a better price, or because they may not stay. Safety
  * rule 5: this only cancels. The size is routed again when the confirmation has freed it.
  */
-public final class ChildRecalls {
-    /** A resting child gives up its place in the queue only for this share of its size or more. */
-    private static final int MOVE_SHARE_DIVISOR = 20;
-    /** And for this share while many of its contract's orders are moving. */
-    private static final int CROWD_SHARE_DIVISOR = 2;
+public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler, RestingPlacement resting, ReservedPrices reserved, HeldBackOrders heldBack, Time time) {
+    
 
     /** A child rests this long before it is moved to a better price, and as long again for each so many before it. */
     private static final long DWELL_MICROS = 500_000;
@@ -44,62 +41,9 @@ public final class ChildRecalls {
     private static final long DWELL_MICROS_MAX = 5_000_000;
     /** How long free size waits for a child that an amendment has recalled. */
     public static final long REGROUP_MICROS = 100_000;
-    /** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
-    private static final long MOVE_MARGIN_NS = 100 * Time.MILLIS;
+    
 
-    private final Proposals proposals;
-    private final Liquidity liquidity;
-    private final OrderScheduler scheduler;
-    private final RestingPlacement resting;
-    private final ReservedPrices reserved;
-    private final HeldBackOrders heldBack;
-    private final Offers offers;
-    private final Colleagues colleagues;
-    private final WaitingOrders queued;
-    private final Time time;
-    private final Consumer<RoutingEvent> events;
-
-    /** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
-    record Move(List<Offer> legs, int limit, long untilNs) {}
-
-    /** What came of offering the books' size to an order. */
-    public enum Review {
-        /** Nor is there anything for a more timid order. */
-        NOTHING_OFFERED,
-        /** The order could not take now, whatever the size. */
-        NOT_ASKED,
-        /** The size is not worth a child's place. */
-        PASSED_OVER,
-        /** A child is on its way back to take it. */
-        MOVED,
-        /** The order should be decided for. */
-        HAS_FREE_SIZE
-    }
-
-    ChildRecalls(
-            Proposals proposals,
-            Liquidity liquidity,
-            OrderScheduler scheduler,
-            RestingPlacement resting,
-            ReservedPrices reserved,
-            HeldBackOrders heldBack,
-            Offers offers,
-            Colleagues colleagues,
-            WaitingOrders queued,
-            Time time,
-            Consumer<RoutingEvent> events) {
-        this.proposals = proposals;
-        this.liquidity = liquidity;
-        this.scheduler = scheduler;
-        this.resting = resting;
-        this.reserved = reserved;
-        this.heldBack = heldBack;
-        this.offers = offers;
-        this.colleagues = colleagues;
-        this.queued = queued;
-        this.time = time;
-        this.events = events;
-    }
+    
 
     /** Puts the order's amendment in force, or else reduces or fetches back the children that would break it, and no others. */
     public void amend(Order order, Terms wanted) {
@@ -177,34 +121,11 @@ public final class ChildRecalls {
             }
             leaving |= comingBack(child);
         }
-        tendMove(order, work);
+        
         reserved.tend(order, work, leaving);
     }
 
-    /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
-    private void tendMove(Order order, OrderWork work) {
-        Move move = work.move;
-        if (move == null) {
-            return;
-        }
-        endMove(order, work);
-        Terms wanted = Objects.requireNonNullElse(order.amending(), order.terms());
-        long size = wanted.size() - order.reserved();
-        for (Child child : order.unsettledChildren()) {
-            size += comingBack(child) ? child.atRisk() : 0;
-        }
-        boolean timid = wanted.side().cost(wanted.limit() - move.limit) < 0;
-        if (size > 0 && !timid && order.stop() == null && move.untilNs - time.nowNs() > 0) {
-            claim(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));
-        }
-    }
 
-    /** Without a claim, every standing order would come back for the same size. */
-    private void claim(Order order, OrderWork work, Move move) {
-        work.move = move;
-        scheduler.later(order, work, move.untilNs - time.nowNs());
-        move.legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
-    }
 
     /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
     public boolean regrouping(Order order, OrderWork work) {
@@ -237,33 +158,6 @@ public final class ChildRecalls {
         return true;
     }
 
-    /**
-     * Acts on size that has appeared for an order that waits for it.
-     *
-     * @param sparing a child moves only if its venue has messages to spare, so that new orders get those that are left
-     */
-    public Review review(Order order, boolean sparing) {
-        Terms terms = order.terms();
-        if (!showsWithinLimit(order)) {
-            return Review.NOTHING_OFFERED;
-        }
-        if (order.stop() != null
-                || order.amending() != null
-                || order.hold() == Hold.CLOCKS_DISAGREE
-                || order.atChildCap()
-                || held(order)
-                || terms.options().postOnly()
-                || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !noneComingBack(order))) {
-            return Review.NOT_ASKED;
-        }
-        if (!hasOffer(order)) {
-            return terms.options().venues().isEmpty() ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
-        } else if (order.free() > 0) {
-            scheduler.workOf(order).sizeWithoutOffer = 0;
-            return Review.HAS_FREE_SIZE;
-        }
-        return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
-    }
 
     /** How far the open order's nearest child rests behind its venue's best price. It is 0 if the order has size to place. */
     public int distance(Order order) {
@@ -290,101 +184,13 @@ public final class ChildRecalls {
                                         && liquidity.gateway(child).hasRoomToSpare()));
     }
 
-    public void finished(Order order, OrderWork work) {
-        endMove(order, work);
-        heldBack.remove(order);
-    }
 
-    /** Gives up the size that the order had claimed for a move. */
-    public void endMove(Order order, OrderWork work) {
-        if (work.move != null) {
-            work.move = null;
-            liquidity.own(order.key().contract()).release(order.id());
-        }
-    }
 
-    private boolean showsWithinLimit(Order order) {
-        for (Book book : liquidity.books(order.key().contract())) {
-            if (liquidity.showsWithinLimit(book, order.terms())) {
-                return true;
-            }
-        }
-        return false;
-    }
 
-    private boolean hasOffer(Order order) {
-        Terms terms = order.terms();
-        for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms)) {
-                return true;
-            }
-        }
-        return false;
-    }
 
-    private boolean move(Order order, OrderWork work, boolean sparing) {
-        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
-        for (Child child : order.unsettledChildren()) {
-            if (child.state() != ChildState.WORKING
-                    || !child.intent().resting()
-                    || (sparing && !liquidity.gateway(child).hasRoomToSpare())
-                    || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
-                    || !reachable(order, child)) {
-                continue;
-            }
-            Taker taker = scheduler.taker(order, work, child.atRisk());
-            Predicate<Book> usable = book ->
-                    !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
-            List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
-                    .map(offer -> offers.inAllRounds(taker, offer))
-                    .toList();
-            List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
-            if (Offer.size(legs) * divisor >= child.atRisk()
-                    && worthMoving(order, work, child, legs)
-                    && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
-                events.accept(RoutingEvent.RESTING_CHILD_MOVED);
 
-                long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
-                endMove(order, work);
-                claim(order, work, new Move(legs, order.terms().limit(), time.nowNs() + claimNs));
-                liquidity.gateway(child).cancel(child.id());
-                return true;
-            }
-        }
-        return false;
-    }
 
-    /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */
-    private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
-        long taken = Offer.size(legs);
-        long left = child.atRisk() - taken;
-        return taken > 0
-                && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
-                && (left <= taken || resting.place(order, left, book -> scheduler.usable(order, work, book)) != null);
-    }
 
-    /** Whether an order that has left its place should go back, since the offers are too small to have moved it. */
-    boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
-        OrderWork work = taker.work();
-        if (work.reserved == null || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
-            return false;
-        }
-        long size = 0;
-        for (Offer offer : offered) {
-            size += offers.inAllRounds(taker, offer).size();
-        }
-        return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
-    }
-
-    private boolean canRest(Order order, OrderWork work, long size) {
-        return order.hold() == null
-                && resting.place(
-                                order,
-                                size,
-                                book -> scheduler.usable(order, work, book)
-                                        && liquidity.gateway(book).expiry().mayRest(order, false))
-                        != null;
-    }
 
     private void improve(Order order, OrderWork work, Child child) {
         RestingPlacement.Price price = resting.price(order, child, book -> scheduler.usable(order, work, book));
@@ -415,7 +221,7 @@ public final class ChildRecalls {
         liquidity.gateway(child).cancel(child.id());
     }
 
-    private boolean reachable(Order order, Child child) {
+    boolean reachable(Order order, Child child) {
         Book book = liquidity.bookOf(order, child);
         return book != null && !book.feed().halted() && liquidity.gateway(child).availability() == Availability.READY;
     }
@@ -424,22 +230,13 @@ public final class ChildRecalls {
         return child.intent().resting() && !child.state().ended();
     }
 
-    /** What a child's own venue shows within the child's price has traded with it, or soon will. */
-    private static boolean reaches(Order order, Child child, Book book) {
-        Side side = order.terms().yesSide();
-        Ladder ladder = book.side(side.opposite());
-        return book.venue().equals(child.venue())
-                && ladder.depth() > 0
-                && side.cost(ladder.price(0))
-                        <= side.cost(Liquidity.ownChild(order, child).price());
-    }
 
     /** Its size could not be sent again, so its child stays where it is. */
-    private boolean held(Order order) {
+    boolean held(Order order) {
         return proposals.ledger().history().holds(order);
     }
 
-    private boolean comingBack(Child child) {
+    boolean comingBack(Child child) {
         return !child.state().ended() && liquidity.gateway(child).cancelling(child.id());
     }
 }

@@ -12,21 +12,13 @@ import io.crossvenue.core.order.Order;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the reason that an open order shows true. */
-final class Holds {
+record Holds(Proposals proposals, Liquidity liquidity, Time time) {
     /** An order shows why it rests nowhere once that has lasted this long. */
     private static final long HOLD_AFTER_NS = 200 * Time.MILLIS;
     /** A venue that is only busy is given longer, so that a burst of orders adds no commands to the log. */
     private static final long BUSY_AFTER_NS = 2_000 * Time.MILLIS;
 
-    private final Proposals proposals;
-    private final Liquidity liquidity;
-    private final Time time;
 
-    Holds(Proposals proposals, Liquidity liquidity, Time time) {
-        this.proposals = proposals;
-        this.liquidity = liquidity;
-        this.time = time;
-    }
 
     /** Some of the order has found no place. */
     void unplaced(Order order, OrderWork work, Hold why) {

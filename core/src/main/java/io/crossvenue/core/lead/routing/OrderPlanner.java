@@ -14,48 +14,24 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Plans what an order does with its free size: take, ask colleagues aside, wait, rest or stop. It changes nothing. */
-final class OrderPlanner {
+record OrderPlanner(
+            Proposals proposals,
+            Liquidity liquidity,
+            OrderScheduler scheduler,
+            Offers offers,
+            TakingPlanner taking,
+            Refills refills, FreeReach reach,
+            MarketSurvey survey,
+            RestingPlacement resting,
+            ReservedPrices reserved,
+            ChildRecalls recalls, Moves moves) {
     /** A remainder does not rest while children this young may still add to it. */
     static final long TAKER_AGE_NS = 100 * Time.MILLIS;
 
     /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
     private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
 
-    private final Proposals proposals;
-    private final Liquidity liquidity;
-    private final OrderScheduler scheduler;
-    private final Offers offers;
-    private final TakingPlanner taking;
-    private final Refills refills;
-    private final FreeReach reach;
-    private final MarketSurvey survey;
-    private final RestingPlacement resting;
-    private final ReservedPrices reserved;
-    private final ChildRecalls recalls;
 
-    OrderPlanner(
-            Proposals proposals,
-            Liquidity liquidity,
-            OrderScheduler scheduler,
-            Offers offers,
-            TakingPlanner taking,
-            Refills refills,
-            MarketSurvey survey,
-            RestingPlacement resting,
-            ReservedPrices reserved,
-            ChildRecalls recalls) {
-        this.proposals = proposals;
-        this.liquidity = liquidity;
-        this.scheduler = scheduler;
-        this.offers = offers;
-        this.taking = taking;
-        this.refills = refills;
-        reach = new FreeReach(liquidity, offers.caps);
-        this.survey = survey;
-        this.resting = resting;
-        this.reserved = reserved;
-        this.recalls = recalls;
-    }
 
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {
@@ -65,7 +41,7 @@ final class OrderPlanner {
         }
         TakingPlan takes = takes(order, taker);
         List<PlanStep> steps = new ArrayList<>(
-                recalls.shouldReturn(order, taker, takes.choice.offers())
+                moves.shouldReturn(order, taker, takes.choice.offers())
                         ? List.of()
                         : refills.worthwhile(order, taker, takes));
         reach.extend(taker, steps);

@@ -26,7 +26,7 @@ public final class OrderWork {
     RunningPrice market;
 
     /** Set while its resting child is coming back to take size elsewhere. */
-    ChildRecalls.@Nullable Move move;
+    Moves.@Nullable Move move;
     /** How much of a standing order is known to have found nothing to take. It is 0 again once the order is offered size. */
     long sizeWithoutOffer;
 

@@ -41,7 +41,7 @@ public final class Routing implements Decisions.Decider {
 
     public final MarketSurvey survey;
     public final ChildRecalls recalls;
-    public final ChildEnds ends;
+    public final Moves moves; public final ChildEnds ends;
     public final ChildEffects effects;
 
     private final Proposals proposals;
@@ -96,21 +96,8 @@ public final class Routing implements Decisions.Decider {
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
-        recalls = new ChildRecalls(
-                proposals,
-                liquidity,
-                scheduler,
-                resting,
-                reserved,
-                new HeldBackOrders(liquidity, time, decisions.reviews),
-                offers,
-                colleagues,
-                queued,
-                time,
-                events);
-        planner = new OrderPlanner(
-                proposals, liquidity, scheduler, offers, taking, refills, survey, resting, reserved, recalls);
-        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
+        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, reserved, new HeldBackOrders(liquidity, time, decisions.reviews), time); moves = new Moves(liquidity, scheduler, resting, recalls, offers, colleagues, queued, time, events); planner = new OrderPlanner(
+                proposals, liquidity, scheduler, offers, taking, refills, new FreeReach(liquidity, caps), survey, resting, reserved, recalls, moves); ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -205,7 +192,7 @@ public final class Routing implements Decisions.Decider {
             waits.renew(order, finished, List.of());
             closes.decided(proposals.order(number), List.of());
             refills.finished(proposals.order(number));
-            recalls.finished(order, finished);
+            moves.end(order, finished); recalls.heldBack().remove(order);
             reserved.release(order, finished);
         }
     }
@@ -221,7 +208,7 @@ public final class Routing implements Decisions.Decider {
         boolean inTime = work.arrival != null || leftNs > 0;
         waits.lift(order, work.waiting, !routes || !inTime);
         if (!order.terms().immediate()) {
-            recalls.tend(order, work);
+            recalls.tend(order, work); moves.tend(order, work);
             holds.followHalts(order);
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
@@ -241,7 +228,7 @@ public final class Routing implements Decisions.Decider {
     private List<PlanStep.Wait> route(Order order, OrderWork work) {
         // An order that has given up its place to take some size does not offer that size around again.
         boolean hadItsTurn = work.move != null;
-        recalls.endMove(order, work);
+        moves.end(order, work);
         long size = caps.routable(order) - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
             return List.of();
@@ -389,7 +376,7 @@ public final class Routing implements Decisions.Decider {
                 && proposals.propose(new OrderEdit.MarkUnanswered(order.number(), unanswered))
                 && unanswered) {
             events.accept(RoutingEvent.ORDER_UNANSWERED);
-            recalls.endMove(order, work);
+            moves.end(order, work);
         }
     }
 

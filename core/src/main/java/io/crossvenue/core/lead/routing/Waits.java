@@ -18,31 +18,17 @@ import java.util.function.Predicate;
  * orders, and has its order planned again in time. A wait goes on only if the next plan asks for it again, except that
  * a leg waits for colleagues until they have left, its size has gone or its time is up.
  */
-final class Waits {
-    /** An order that never expires may wait for ever, which no clock can count to. */
-    private static final long ALARM_NS_MAX = 60_000 * Time.MILLIS;
-
-    private final Liquidity liquidity;
-    private final OrderScheduler scheduler;
-    private final ReservedPrices reserved;
-    private final WaitingOrders queued;
-    private final Time time;
-    private final Consumer<RoutingEvent> events;
-
-    Waits(
+record Waits(
             Liquidity liquidity,
             OrderScheduler scheduler,
             ReservedPrices reserved,
             WaitingOrders queued,
             Time time,
             Consumer<RoutingEvent> events) {
-        this.liquidity = liquidity;
-        this.scheduler = scheduler;
-        this.reserved = reserved;
-        this.queued = queued;
-        this.time = time;
-        this.events = events;
-    }
+    /** An order that never expires may wait for ever, which no clock can count to. */
+    private static final long ALARM_NS_MAX = 60_000 * Time.MILLIS;
+
+
 
     /**
      * Gives up what the order's waits hold, so that its next plan can use that size.

@@ -1,0 +1,216 @@
+package io.crossvenue.core.lead.routing;
+
+import io.crossvenue.core.RoutingEvent;
+import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Availability;
+import io.crossvenue.core.lead.jobs.Proposals;
+import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.money.Dollars;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Child;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Hold;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.plan.Offer;
+import io.crossvenue.core.plan.Planner;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/** Offers size to an order that waits for it. If the order rests, its child is fetched back, and the size is claimed meanwhile. */
+public record Moves(Liquidity liquidity, OrderScheduler scheduler, RestingPlacement resting, ChildRecalls recalls, Offers offers, Colleagues colleagues, WaitingOrders queued, Time time, Consumer<RoutingEvent> events) {
+/** A resting child gives up its place in the queue only for this share of its size or more. */
+    private static final int MOVE_SHARE_DIVISOR = 20;
+    /** And for this share while many of its contract's orders are moving. */
+    private static final int CROWD_SHARE_DIVISOR = 2;
+
+/** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
+    private static final long MOVE_MARGIN_NS = 100 * Time.MILLIS;
+
+/** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
+    record Move(List<Offer> legs, int limit, long untilNs) {}
+
+    /** What came of offering the books' size to an order. */
+    public enum Review {
+        /** Nor is there anything for a more timid order. */
+        NOTHING_OFFERED,
+        /** The order could not take now, whatever the size. */
+        NOT_ASKED,
+        /** The size is not worth a child's place. */
+        PASSED_OVER,
+        /** A child is on its way back to take it. */
+        MOVED,
+        /** The order should be decided for. */
+        HAS_FREE_SIZE
+    }
+
+    /**
+     * Acts on size that has appeared for an order that waits for it.
+     *
+     * @param sparing a child moves only if its venue has messages to spare, so that new orders get those that are left
+     */
+    public Review review(Order order, boolean sparing) {
+        Terms terms = order.terms();
+        if (!showsWithinLimit(order)) {
+            return Review.NOTHING_OFFERED;
+        }
+        if (order.stop() != null
+                || order.amending() != null
+                || order.hold() == Hold.CLOCKS_DISAGREE
+                || order.atChildCap()
+                || recalls.held(order)
+                || terms.options().postOnly()
+                || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !recalls.noneComingBack(order))) {
+            return Review.NOT_ASKED;
+        }
+        if (!hasOffer(order)) {
+            return canUseEveryBook(order) ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
+        } else if (order.free() > 0) {
+            scheduler.workOf(order).sizeWithoutOffer = 0;
+            return Review.HAS_FREE_SIZE;
+        }
+        return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
+    }
+
+    /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
+    void tend(Order order, OrderWork work) {
+        Move move = work.move;
+        if (move == null) {
+            return;
+        }
+        end(order, work);
+        Terms wanted = Objects.requireNonNullElse(order.amending(), order.terms());
+        long size = wanted.size() - order.reserved();
+        for (Child child : order.unsettledChildren()) {
+            size += recalls.comingBack(child) ? child.atRisk() : 0;
+        }
+        boolean timid = wanted.side().cost(wanted.limit() - move.limit) < 0;
+        if (size > 0 && !timid && order.stop() == null && move.untilNs - time.nowNs() > 0) {
+            claim(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));
+        }
+    }
+
+    /** Gives up the size that the order had claimed for a move. */
+    void end(Order order, OrderWork work) {
+        if (work.move != null) {
+            work.move = null;
+            liquidity.own(order.key().contract()).release(order.id());
+        }
+    }
+
+    /** Whether an order that has left its place should go back, since the offers are too small to have moved it. */
+    boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
+        OrderWork work = taker.work();
+        if (work.reserved == null || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
+            return false;
+        }
+        long size = 0;
+        for (Offer offer : offered) {
+            size += offers.inAllRounds(taker, offer).size();
+        }
+        return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
+    }
+
+    private boolean showsWithinLimit(Order order) {
+        for (Book book : liquidity.books(order.key().contract())) {
+            if (liquidity.showsWithinLimit(book, order.terms())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private boolean hasOffer(Order order) {
+        Terms terms = order.terms();
+        for (Book book : liquidity.books(order)) {
+            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** If not, size that is of no use to this order may still serve a more timid one. */
+private boolean canUseEveryBook(Order order) {
+return order.terms().options().venues().isEmpty() && liquidity.books(order).stream().allMatch(book -> order.terms().size() >= liquidity.rules(book).minTakingSize());
+}
+
+private boolean move(Order order, OrderWork work, boolean sparing) {
+        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
+        for (Child child : order.unsettledChildren()) {
+            if (child.state() != ChildState.WORKING
+                    || !child.intent().resting()
+                    || (sparing && !liquidity.gateway(child).hasRoomToSpare())
+                    || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
+                    || !recalls.reachable(order, child)) {
+                continue;
+            }
+            Taker taker = scheduler.taker(order, work, child.atRisk());
+            Predicate<Book> usable = book ->
+                    !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
+            List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
+                    .map(offer -> offers.inAllRounds(taker, offer))
+                    .toList();
+            List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
+            if (Offer.size(legs) * divisor >= child.atRisk()
+                    && worthMoving(order, work, child, legs)
+                    && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
+                events.accept(RoutingEvent.RESTING_CHILD_MOVED);
+
+                long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
+                end(order, work);
+                claim(order, work, new Move(legs, order.terms().limit(), time.nowNs() + claimNs));
+                liquidity.gateway(child).cancel(child.id());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Without a claim, every standing order would come back for the same size. */
+    private void claim(Order order, OrderWork work, Move move) {
+        work.move = move;
+        scheduler.later(order, work, move.untilNs - time.nowNs());
+        move.legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
+    }
+
+    /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */
+    private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
+        long taken = Offer.size(legs);
+        long left = child.atRisk() - taken;
+        return taken > 0
+                && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
+                && (left <= taken || resting.place(order, left, book -> scheduler.usable(order, work, book)) != null);
+    }
+
+    private boolean canRest(Order order, OrderWork work, long size) {
+        return order.hold() == null
+                && resting.place(
+                                order,
+                                size,
+                                book -> scheduler.usable(order, work, book)
+                                        && liquidity.gateway(book).expiry().mayRest(order, false))
+                        != null;
+    }
+
+    /** What a child's own venue shows within the child's price has traded with it, or soon will. */
+    private static boolean reaches(Order order, Child child, Book book) {
+        Side side = order.terms().yesSide();
+        Ladder ladder = book.side(side.opposite());
+        return book.venue().equals(child.venue())
+                && ladder.depth() > 0
+                && side.cost(ladder.price(0))
+                        <= side.cost(Liquidity.ownChild(order, child).price());
+    }
+
+}
