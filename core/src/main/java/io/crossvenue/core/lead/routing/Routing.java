@@ -56,7 +56,7 @@ public final class Routing implements Decisions.Decider {
     private final Waits waits;
     private final Refills refills;
     private final WaitingOrders queued;
-    private final PatientOrders patient;
+    private final PatientOrders patient; private final Decisions decisions;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -71,7 +71,7 @@ public final class Routing implements Decisions.Decider {
             LeaderListener listener,
             Decisions decisions,
             PatientOrders patient) {
-        LongConsumer again = decisions::attend;
+        this.decisions = decisions;
         this.patient = patient;
         this.proposals = proposals;
         this.liquidity = liquidity;
@@ -79,7 +79,7 @@ public final class Routing implements Decisions.Decider {
         this.time = time;
         events = listener::count;
         deskCaughtUp = listener::deskCaughtUp;
-        scheduler = new OrderScheduler(proposals, liquidity, tactics, time, again);
+        scheduler = new OrderScheduler(proposals, liquidity, tactics, time, decisions::attend);
         RestingPlacement resting = new RestingPlacement(liquidity);
         reserved = new ReservedPrices(liquidity, scheduler, time);
         holds = new Holds(proposals, liquidity, time);
@@ -263,8 +263,8 @@ public final class Routing implements Decisions.Decider {
                 }
             }
             if (earlier != SideQueue.NOBODY) {
-                served.add(earlier);
-                decide(earlier);
+                // All that free size can serve go now, so that this order is not planned again after each.
+for (; earlier != SideQueue.NOBODY; earlier = queued.nextBefore(order, served)) { served.add(earlier); decisions.makeNow(earlier, this); }
             } else if (bestCost != Long.MAX_VALUE
                     && !patientServed
                     && patient.serveBefore(order, ofYes(order.terms(), bestCost))) {

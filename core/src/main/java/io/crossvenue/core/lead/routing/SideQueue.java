@@ -128,10 +128,10 @@ final class SideQueue {
         return waiter.displaced;
     }
 
-    /** The oldest order that could use some of the size that is now free. */
-    long firstForFreeSize() {
+    /** The oldest order before that one which could use some of the size that is now free, leaving out those that have had their turn. */
+long firstForFreeSize(long before, Set<Long> served) {
         noteDisplaced();
-        return isEmpty() ? NOBODY : firstFor(openings(byCostToBeat.lastKey()), NOBODY, Set.of());
+        return isEmpty() ? NOBODY : firstFor(openings(byCostToBeat.lastKey()), before, served);
     }
 
     /** The oldest order that came before the taker and could use some of the leg, leaving out those that have had their turn. */

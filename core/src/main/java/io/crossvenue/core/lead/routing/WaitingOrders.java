@@ -68,7 +68,13 @@ final class WaitingOrders {
         return queue == null ? SideQueue.NOBODY : queue.firstBefore(taker, leg, served);
     }
 
-    /**
+    /** The same for any size that is free. */
+long nextBefore(Order taker, Set<Long> served) {
+SideQueue queue = queues.get(ContractSide.of(taker));
+return queue == null ? SideQueue.NOBODY : queue.firstForFreeSize(taker.number(), served);
+}
+
+/**
      * The order is about to be planned, and keeps its places in the lines meanwhile. Returns whether some of the size
      * that it held has gone.
      */
@@ -103,7 +109,7 @@ final class WaitingOrders {
             }
         }
         SideQueue queue = waits.isEmpty() || order.free() < old.freeSize ? queues.get(ContractSide.of(order)) : null;
-        long next = queue == null ? SideQueue.NOBODY : queue.firstForFreeSize();
+        long next = queue == null ? SideQueue.NOBODY : queue.firstForFreeSize(SideQueue.NOBODY, Set.of());
         if (next != SideQueue.NOBODY) {
             scheduler.now(next);
         }
@@ -159,7 +165,7 @@ final class WaitingOrders {
         lookIsDue = false;
         NavigableSet<Long> woken = new TreeSet<>();
         lines.values().forEach(orders -> woken.add(orders.first()));
-        queues.values().forEach(queue -> woken.add(queue.firstForFreeSize()));
+        queues.values().forEach(queue -> woken.add(queue.firstForFreeSize(SideQueue.NOBODY, Set.of())));
         woken.remove(SideQueue.NOBODY);
         tickets.entrySet().stream()
                 .limit(STALE_PER_LOOK)
