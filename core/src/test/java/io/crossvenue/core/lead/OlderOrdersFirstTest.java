@@ -84,7 +84,7 @@ class OlderOrdersFirstTest {
 
     @Test
 void anOrderThatIsTooSmallForTheSizeDoesNotHideItFromMoreTimidOnes() {
-shard.market.feed("B").publish(0, new ListingTerms(100, 5_00, null));
+shard.b.asks(5_000, 4); shard.submit(terms(BUY, 4, 5_200, IOC)); TestOrders.tell(shard.b, shard.b.child(), REJECTED, "invalid"); shard.b.shows(true, 4_900, 10);
 rest(terms(BUY, 1, 5_300, GTC));
 long older = shard.restOnA();
 shard.b.asks(5_000, 100);

@@ -142,7 +142,7 @@ public record Moves(Liquidity liquidity, OrderScheduler scheduler, RestingPlacem
 
     /** If not, size that is of no use to this order may still serve a more timid one. */
 private boolean canUseEveryBook(Order order) {
-return order.terms().options().venues().isEmpty() && liquidity.books(order).stream().allMatch(book -> order.terms().size() >= liquidity.rules(book).minTakingSize());
+return order.terms().options().venues().isEmpty() && liquidity.books(order).stream().map(liquidity::rules).allMatch(rules -> order.terms().size() >= Math.max(rules.minTakingSize(), rules.sizeStep()));
 }
 
 private boolean move(Order order, OrderWork work, boolean sparing) {
