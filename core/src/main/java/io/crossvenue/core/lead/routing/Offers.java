@@ -24,9 +24,9 @@ final class Offers {
 
     final VenueCaps caps;
     private final Liquidity liquidity;
-    private final OrderScheduler scheduler; private final WaitingOrders queued;
+    private final OrderScheduler scheduler;
 
-    Offers(VenueCaps caps, Liquidity liquidity, OrderScheduler scheduler, WaitingOrders queued) { this.queued = queued;
+    Offers(VenueCaps caps, Liquidity liquidity, OrderScheduler scheduler) {
         this.caps = caps;
         this.liquidity = liquidity;
         this.scheduler = scheduler;
@@ -246,13 +246,14 @@ final class Offers {
                 return free;
             }
             long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
-            if (!mayDoubt) {
-// An order that may wait no more sends a child for the size that is likely to be there.
-return Math.min(shown, ours.likelyFreeSize(side, price, withYielded));
-}
-long sure = Math.min(shown, ours.freeSize(side, price, withYielded));
-long atMost = withDoubts ? Math.min(shown, ours.freeSizeAtMost(side, price, withYielded)) : sure;
-return atMost > sure && queued.allHopedFor(taker, book, price, atMost - sure) ? sure : atMost;
+            // An order that may wait no more sends a child for the size that is likely to be there.
+            return Math.min(
+                    shown,
+                    !mayDoubt
+                            ? ours.likelyFreeSize(side, price, withYielded)
+                            : withDoubts
+                                    ? ours.freeSizeAtMost(side, price, withYielded)
+                                    : ours.freeSize(side, price, withYielded));
         };
     }
 

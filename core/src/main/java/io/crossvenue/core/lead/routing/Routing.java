@@ -92,7 +92,7 @@ public final class Routing implements Decisions.Decider {
         aside = new SteppingAside(proposals, liquidity, scheduler, time, events);
         closes = new YieldingCloses(proposals, liquidity, scheduler);
         caps = new VenueCaps(proposals, liquidity, closes);
-        Offers offers = new Offers(caps, liquidity, scheduler, queued);
+        Offers offers = new Offers(caps, liquidity, scheduler);
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);

@@ -28,10 +28,7 @@ final class SideQueue {
     /** In place of an order's number. It is later than every real one. */
     static final long NOBODY = Long.MAX_VALUE;
 
-    /** An order waits behind fewer than this whatever they want, since it may get what they hold and then leave. */
-private static final int LONG_LINE = 4;
-
-private final Liquidity liquidity;
+    private final Liquidity liquidity;
     private final String contract;
     private final Side side;
     private final Map<Long, Waiter> waiters = new HashMap<>();
@@ -40,10 +37,7 @@ private final Liquidity liquidity;
 
     private final Map<BookLevel, Holders> holders = new LinkedHashMap<>();
 
-    /** By level and order, the doubtful size that each waits for. */
-private final Map<BookLevel, NavigableMap<Long, Long>> hopes = new HashMap<>();
-
-private record BookLevel(Book book, int price) {}
+    private record BookLevel(Book book, int price) {}
 
     private record Held(BookLevel at, long size) {}
 
@@ -56,7 +50,7 @@ private record BookLevel(Book book, int price) {}
 
     private static final class Waiter {
         final Order order;
-        final List<Held> held = new ArrayList<>(2); final List<BookLevel> hoped = new ArrayList<>(0);
+        final List<Held> held = new ArrayList<>(2);
         /** Only size that costs less than this, net of fees, is of use to the order. */
         long costToBeat;
         /** Its last plan saw these and left them, so they are no reason to plan it again. */
@@ -110,8 +104,7 @@ private record BookLevel(Book book, int price) {}
                     }
                 }
             }
-            if (wait.reason() == PlanStep.Reason.CHEAPER_SIZE_IN_DOUBT) { wait.wanted().forEach(leg -> hope(waiter, leg)); }
-if (Offer.size(wait.held()) < wait.size()) {
+            if (Offer.size(wait.held()) < wait.size()) {
                 dearest = Math.max(dearest, pastLimit(order));
             }
         }
@@ -121,27 +114,7 @@ if (Offer.size(wait.held()) < wait.size()) {
         waiter.declined = openings(waiter.costToBeat);
     }
 
-    private void hope(Waiter waiter, Offer leg) {
-for (Level level : leg.levels()) {
-BookLevel at = new BookLevel(leg.book(), yesPrice(waiter.order, level));
-hopes.computeIfAbsent(at, first -> new TreeMap<>()).merge(waiter.order.number(), level.size(), Long::sum);
-waiter.hoped.add(at);
-}
-}
-
-/** Whether a long line of earlier orders waits for at least this much doubtful size at the price. */
-boolean allHopedFor(long order, Book book, int price, long size) {
-NavigableMap<Long, Long> line = hopes.get(new BookLevel(book, price));
-if (line == null || line.size() < LONG_LINE) { return false; }
-int ahead = 0; long wanted = 0;
-for (long each : line.headMap(order).values()) {
-wanted += each;
-if (++ahead >= LONG_LINE && wanted >= size) { return true; }
-}
-return false;
-}
-
-/** Returns whether some of the size that the order held was found gone. */
+    /** Returns whether some of the size that the order held was found gone. */
     boolean leave(long order) {
         Waiter waiter = Objects.requireNonNull(waiters.remove(order));
         unindex(waiter);
@@ -152,8 +125,7 @@ return false;
                 return those.claimed == 0 ? null : those;
             });
         }
-        for (BookLevel at : waiter.hoped) { hopes.computeIfPresent(at, (same, line) -> { line.remove(order); return line.isEmpty() ? null : line; }); }
-return waiter.displaced;
+        return waiter.displaced;
     }
 
     /** The oldest order before that one which could use some of the size that is now free, leaving out those that have had their turn. */

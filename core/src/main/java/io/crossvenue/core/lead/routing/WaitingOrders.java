@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.market.Book;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Order;
@@ -73,12 +72,6 @@ final class WaitingOrders {
 long nextBefore(Order taker, Set<Long> served) {
 SideQueue queue = queues.get(ContractSide.of(taker));
 return queue == null ? SideQueue.NOBODY : queue.firstForFreeSize(taker.number(), served);
-}
-
-/** Whether earlier orders will take all of this doubtful size, should it be there. */
-boolean allHopedFor(Taker taker, Book book, int price, long size) {
-SideQueue queue = queues.get(new ContractSide(taker.contract(), taker.side()));
-return queue != null && queue.allHopedFor(taker.number(), book, price, size);
 }
 
 /**
