@@ -70,10 +70,16 @@ public final class OwnBook {
 
     /** Does nothing for a child that is not here. */
     public void resize(Own resting, long size) {
-        OwnLevel level = restingAt(resting.side(), resting.price());
-        if (level != null) {
-            level.resize(resting, size);
+        OwnLevels known = levels[slot(resting.side(), true)];
+        if (known != null) {
+            known.resize(resting, size);
         }
+    }
+
+    /** What may yet fill of the desk's children that rest at this price. */
+    public long restingSize(Side maker, int price) {
+        OwnLevels resting = meets(maker.opposite(), price) ? levels[slot(maker, true)] : null;
+        return resting == null ? 0 : resting.totalAt(price);
     }
 
     public @Nullable OwnLevel restingAt(Side maker, int price) {
@@ -112,8 +118,7 @@ public final class OwnBook {
 
     /** What a displayed level holds besides the desk's own children. */
     public long othersSize(Side maker, int price, long displayed) {
-        OwnLevel level = restingAt(maker, price);
-        return level == null ? displayed : Math.max(0, displayed - level.total());
+        return Math.max(0, displayed - restingSize(maker, price));
     }
 
     /** What may yet fill of a resting child, or 0 if it is not here. */
@@ -258,8 +263,7 @@ public final class OwnBook {
     }
 
     private long lessOwn(Side taker, int price, long displayed) {
-        OwnLevel level = restingAt(taker.opposite(), price);
-        return displayed - (level == null ? 0 : level.total());
+        return displayed - restingSize(taker.opposite(), price);
     }
 
     /** Whether any of the owner's claims has yet to end. */

@@ -13,6 +13,8 @@ final class OwnLevels {
     private final List<OwnLevel> levels = new ArrayList<>(2);
     /** Each level's price as a cost to the other side, so that they ascend. A search then touches no level. */
     private int[] keys = new int[2];
+    /** Each level's total. Reading a deep book would otherwise cost a cache miss for each level. */
+    private long[] totals = new long[2];
 
     OwnLevels(Side side) {
         this.side = side;
@@ -23,7 +25,16 @@ final class OwnLevels {
     }
 
     long total() {
-        return levels.stream().mapToLong(OwnLevel::total).sum();
+        long total = 0;
+        for (int i = 0; i < levels.size(); i++) {
+            total += totals[i];
+        }
+        return total;
+    }
+
+    long totalAt(int price) {
+        int index = indexOf(price);
+        return index < 0 ? 0 : totals[index];
     }
 
     int boldestPrice() {
@@ -57,20 +68,33 @@ final class OwnLevels {
             index = -index - 1;
             if (levels.size() == keys.length) {
                 keys = Arrays.copyOf(keys, 2 * keys.length);
+                totals = Arrays.copyOf(totals, keys.length);
             }
             System.arraycopy(keys, index, keys, index + 1, levels.size() - index);
+            System.arraycopy(totals, index, totals, index + 1, levels.size() - index);
             keys[index] = key(child.price());
             levels.add(index, new OwnLevel(child.price()));
         }
         levels.get(index).put(child, size);
+        totals[index] = levels.get(index).total();
+    }
+
+    void resize(Own child, long size) {
+        int index = indexOf(child.price());
+        if (index >= 0) {
+            levels.get(index).resize(child, size);
+            totals[index] = levels.get(index).total();
+        }
     }
 
     void remove(Own child) {
         int index = indexOf(child.price());
         if (index >= 0) {
             levels.get(index).remove(child);
+            totals[index] = levels.get(index).total();
             if (levels.get(index).count() == 0) {
                 levels.remove(index);
+                System.arraycopy(totals, index + 1, totals, index, levels.size() - index);
                 System.arraycopy(keys, index + 1, keys, index, levels.size() - index);
             }
         }

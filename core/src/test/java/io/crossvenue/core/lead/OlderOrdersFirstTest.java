@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.desk.ListingTerms;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -83,19 +82,23 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-void anOrderThatIsTooSmallForTheSizeDoesNotHideItFromMoreTimidOnes() {
-shard.b.asks(5_000, 4); shard.submit(terms(BUY, 4, 5_200, IOC)); TestOrders.tell(shard.b, shard.b.child(), REJECTED, "invalid"); shard.b.shows(true, 4_900, 10);
-rest(terms(BUY, 1, 5_300, GTC));
-long older = shard.restOnA();
-shard.b.asks(5_000, 100);
+    void anOrderThatIsTooSmallForTheSizeDoesNotHideItFromMoreTimidOnes() {
+        shard.b.asks(5_000, 4);
+        shard.submit(terms(BUY, 4, 5_200, IOC));
+        TestOrders.tell(shard.b, shard.b.child(), REJECTED, "invalid");
+        shard.b.shows(true, 4_900, 10);
+        rest(terms(BUY, 1, 5_300, GTC));
+        long older = shard.restOnA();
+        shard.b.asks(5_000, 100);
 
-assertThat(takenBy(shard.buy(IOC))).isEmpty();
+        assertThat(takenBy(shard.buy(IOC))).isEmpty();
 
-shard.a.reports(CANCELLED, 0);
-assertThat(takenBy(older)).containsExactly("100 at 5000");
-}
+        shard.a.reports(CANCELLED, 0);
+        assertThat(takenBy(older)).containsExactly("100 at 5000");
+    }
 
-@Test void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
+    @Test
+    void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
         assertThat(movesBeforeNewOrders(1_500)).isEqualTo(new OlderOrdersFirstTest().movesBeforeNewOrders(400));
     }
 

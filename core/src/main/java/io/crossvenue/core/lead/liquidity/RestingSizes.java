@@ -2,7 +2,6 @@ package io.crossvenue.core.lead.liquidity;
 
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.market.Book;
-import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -61,8 +60,7 @@ public final class RestingSizes {
 
         @Override
         public long at(Book book, Side maker, int price) {
-            OwnLevel level = liquidity.own(book).restingAt(maker, price);
-            long size = level == null ? 0 : level.total();
+            long size = liquidity.own(book).restingSize(maker, price);
             if (more.isEmpty()) {
                 return size;
             }

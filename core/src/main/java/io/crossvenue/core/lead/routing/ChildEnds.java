@@ -17,21 +17,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Draws the lessons from the way that a child ended: for the book, for its listing's terms, and for its order. */
 public record ChildEnds(
-            Proposals proposals,
-            Liquidity liquidity,
-            OrderScheduler scheduler,
-            Holds holds,
-            ReservedPrices reserved,
-            SteppingAside aside,
-            ChildEffects effects,
-            Time time) {
+        Proposals proposals,
+        Liquidity liquidity,
+        OrderScheduler scheduler,
+        Holds holds,
+        ReservedPrices reserved,
+        SteppingAside aside,
+        ChildEffects effects,
+        Time time) {
     private static final String INVALID = "invalid";
     /** A resting child that its venue drops sooner than this has failed, as if it had been rejected. */
     private static final long SHORT_LIFE_MICROS = 1_000_000;
     /** Up to here a cap stays exact, and the usual order logs nothing more. */
     private static final int FILLED_CHILDREN_COUNTED = 250;
-
-
 
     /** Call it once the ledger holds the child's end, and before its gateway forgets it. */
     public void ended(long number, Child child, Moment when) {

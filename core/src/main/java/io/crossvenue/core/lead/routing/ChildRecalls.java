@@ -1,6 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Availability;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -9,7 +8,6 @@ import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
@@ -17,22 +15,22 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
-import io.crossvenue.core.plan.Offer;
-import io.crossvenue.core.plan.Planner;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
-import java.util.Set;
-import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Fetches resting children back: for an amendment, to rest at a better price, or because they may not stay. Safety
  * rule 5: this only cancels. The size is routed again when the confirmation has freed it.
  */
-public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderScheduler scheduler, RestingPlacement resting, ReservedPrices reserved, HeldBackOrders heldBack, Time time) {
-    
+public record ChildRecalls(
+        Proposals proposals,
+        Liquidity liquidity,
+        OrderScheduler scheduler,
+        RestingPlacement resting,
+        ReservedPrices reserved,
+        HeldBackOrders heldBack,
+        Time time) {
 
     /** A child rests this long before it is moved to a better price, and as long again for each so many before it. */
     private static final long DWELL_MICROS = 500_000;
@@ -41,9 +39,6 @@ public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderSchedu
     private static final long DWELL_MICROS_MAX = 5_000_000;
     /** How long free size waits for a child that an amendment has recalled. */
     public static final long REGROUP_MICROS = 100_000;
-    
-
-    
 
     /** Puts the order's amendment in force, or else reduces or fetches back the children that would break it, and no others. */
     public void amend(Order order, Terms wanted) {
@@ -121,11 +116,9 @@ public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderSchedu
             }
             leaving |= comingBack(child);
         }
-        
+
         reserved.tend(order, work, leaving);
     }
-
-
 
     /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
     public boolean regrouping(Order order, OrderWork work) {
@@ -158,7 +151,6 @@ public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderSchedu
         return true;
     }
 
-
     /** How far the open order's nearest child rests behind its venue's best price. It is 0 if the order has size to place. */
     public int distance(Order order) {
         Side side = order.terms().yesSide();
@@ -183,14 +175,6 @@ public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderSchedu
                                 || (comingBack(child)
                                         && liquidity.gateway(child).hasRoomToSpare()));
     }
-
-
-
-
-
-
-
-
 
     private void improve(Order order, OrderWork work, Child child) {
         RestingPlacement.Price price = resting.price(order, child, book -> scheduler.usable(order, work, book));
@@ -229,7 +213,6 @@ public record ChildRecalls(Proposals proposals, Liquidity liquidity, OrderSchedu
     private static boolean rests(Child child) {
         return child.intent().resting() && !child.state().ended();
     }
-
 
     /** Its size could not be sent again, so its child stays where it is. */
     boolean held(Order order) {

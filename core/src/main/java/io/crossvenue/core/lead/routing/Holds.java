@@ -18,8 +18,6 @@ record Holds(Proposals proposals, Liquidity liquidity, Time time) {
     /** A venue that is only busy is given longer, so that a burst of orders adds no commands to the log. */
     private static final long BUSY_AFTER_NS = 2_000 * Time.MILLIS;
 
-
-
     /** Some of the order has found no place. */
     void unplaced(Order order, OrderWork work, Hold why) {
         if (work.unplacedSinceNs == OrderWork.NEVER) {

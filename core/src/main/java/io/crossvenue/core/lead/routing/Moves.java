@@ -2,25 +2,18 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
-import io.crossvenue.core.gateway.Availability;
-import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
-import io.crossvenue.core.ledger.OrderEdit;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
-import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
-import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -28,16 +21,25 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Offers size to an order that waits for it. If the order rests, its child is fetched back, and the size is claimed meanwhile. */
-public record Moves(Liquidity liquidity, OrderScheduler scheduler, RestingPlacement resting, ChildRecalls recalls, Offers offers, Colleagues colleagues, WaitingOrders queued, Time time, Consumer<RoutingEvent> events) {
-/** A resting child gives up its place in the queue only for this share of its size or more. */
+public record Moves(
+        Liquidity liquidity,
+        OrderScheduler scheduler,
+        RestingPlacement resting,
+        ChildRecalls recalls,
+        Offers offers,
+        Colleagues colleagues,
+        WaitingOrders queued,
+        Time time,
+        Consumer<RoutingEvent> events) {
+    /** A resting child gives up its place in the queue only for this share of its size or more. */
     private static final int MOVE_SHARE_DIVISOR = 20;
     /** And for this share while many of its contract's orders are moving. */
     private static final int CROWD_SHARE_DIVISOR = 2;
 
-/** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
+    /** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
     private static final long MOVE_MARGIN_NS = 100 * Time.MILLIS;
 
-/** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
+    /** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
     record Move(List<Offer> legs, int limit, long untilNs) {}
 
     /** What came of offering the books' size to an order. */
@@ -141,11 +143,14 @@ public record Moves(Liquidity liquidity, OrderScheduler scheduler, RestingPlacem
     }
 
     /** If not, size that is of no use to this order may still serve a more timid one. */
-private boolean canUseEveryBook(Order order) {
-return order.terms().options().venues().isEmpty() && liquidity.books(order).stream().map(liquidity::rules).allMatch(rules -> order.terms().size() >= Math.max(rules.minTakingSize(), rules.sizeStep()));
-}
+    private boolean canUseEveryBook(Order order) {
+        return order.terms().options().venues().isEmpty()
+                && liquidity.books(order).stream()
+                        .map(liquidity::rules)
+                        .allMatch(rules -> order.terms().size() >= Math.max(rules.minTakingSize(), rules.sizeStep()));
+    }
 
-private boolean move(Order order, OrderWork work, boolean sparing) {
+    private boolean move(Order order, OrderWork work, boolean sparing) {
         int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
         for (Child child : order.unsettledChildren()) {
             if (child.state() != ChildState.WORKING
@@ -212,5 +217,4 @@ private boolean move(Order order, OrderWork work, boolean sparing) {
                 && side.cost(ladder.price(0))
                         <= side.cost(Liquidity.ownChild(order, child).price());
     }
-
 }

@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /** Plans what an order does with its free size: take, ask colleagues aside, wait, rest or stop. It changes nothing. */
 record OrderPlanner(
-            Proposals proposals,
-            Liquidity liquidity,
-            OrderScheduler scheduler,
-            Offers offers,
-            TakingPlanner taking,
-            Refills refills, FreeReach reach,
-            MarketSurvey survey,
-            RestingPlacement resting,
-            ReservedPrices reserved,
-            ChildRecalls recalls, Moves moves) {
+        Proposals proposals,
+        Liquidity liquidity,
+        OrderScheduler scheduler,
+        Offers offers,
+        TakingPlanner taking,
+        Refills refills,
+        FreeReach reach,
+        MarketSurvey survey,
+        RestingPlacement resting,
+        ReservedPrices reserved,
+        ChildRecalls recalls,
+        Moves moves) {
     /** A remainder does not rest while children this young may still add to it. */
     static final long TAKER_AGE_NS = 100 * Time.MILLIS;
 
     /** With nothing else to take, an order waits for a busy venue until this little time is left, and then says why it ends. */
     private static final long LAST_LOOK_NS = 100 * Time.MILLIS;
-
-
 
     /** The plan is empty if the order can only wait for its children. */
     List<PlanStep> plan(Order order, Taker taker) {

@@ -30,7 +30,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,8 @@ public final class Routing implements Decisions.Decider {
 
     public final MarketSurvey survey;
     public final ChildRecalls recalls;
-    public final Moves moves; public final ChildEnds ends;
+    public final Moves moves;
+    public final ChildEnds ends;
     public final ChildEffects effects;
 
     private final Proposals proposals;
@@ -56,7 +56,8 @@ public final class Routing implements Decisions.Decider {
     private final Waits waits;
     private final Refills refills;
     private final WaitingOrders queued;
-    private final PatientOrders patient; private final Decisions decisions;
+    private final PatientOrders patient;
+    private final Decisions decisions;
     private final SteppingAside aside;
     private final Tactics tactics;
     private final Time time;
@@ -96,8 +97,29 @@ public final class Routing implements Decisions.Decider {
         Colleagues colleagues = new Colleagues(proposals, liquidity, offers, resting, aside);
         TakingPlanner taking = new TakingPlanner(proposals, liquidity, offers, colleagues, splitter);
         survey = new MarketSurvey(proposals, liquidity, offers, taking, time);
-        recalls = new ChildRecalls(proposals, liquidity, scheduler, resting, reserved, new HeldBackOrders(liquidity, time, decisions.reviews), time); moves = new Moves(liquidity, scheduler, resting, recalls, offers, colleagues, queued, time, events); planner = new OrderPlanner(
-                proposals, liquidity, scheduler, offers, taking, refills, new FreeReach(liquidity, caps), survey, resting, reserved, recalls, moves); ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
+        recalls = new ChildRecalls(
+                proposals,
+                liquidity,
+                scheduler,
+                resting,
+                reserved,
+                new HeldBackOrders(liquidity, time, decisions.reviews),
+                time);
+        moves = new Moves(liquidity, scheduler, resting, recalls, offers, colleagues, queued, time, events);
+        planner = new OrderPlanner(
+                proposals,
+                liquidity,
+                scheduler,
+                offers,
+                taking,
+                refills,
+                new FreeReach(liquidity, caps),
+                survey,
+                resting,
+                reserved,
+                recalls,
+                moves);
+        ends = new ChildEnds(proposals, liquidity, scheduler, holds, reserved, aside, effects, time);
     }
 
     /** How many orders have a share that waits for a venue or a feed. */
@@ -192,7 +214,8 @@ public final class Routing implements Decisions.Decider {
             waits.renew(order, finished, List.of());
             closes.decided(proposals.order(number), List.of());
             refills.finished(proposals.order(number));
-            moves.end(order, finished); recalls.heldBack().remove(order);
+            moves.end(order, finished);
+            recalls.heldBack().remove(order);
             reserved.release(order, finished);
         }
     }
@@ -208,7 +231,8 @@ public final class Routing implements Decisions.Decider {
         boolean inTime = work.arrival != null || leftNs > 0;
         waits.lift(order, work.waiting, !routes || !inTime);
         if (!order.terms().immediate()) {
-            recalls.tend(order, work); moves.tend(order, work);
+            recalls.tend(order, work);
+            moves.tend(order, work);
             holds.followHalts(order);
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
@@ -264,7 +288,10 @@ public final class Routing implements Decisions.Decider {
             }
             if (earlier != SideQueue.NOBODY) {
                 // All that free size can serve go now, so that this order is not planned again after each.
-for (; earlier != SideQueue.NOBODY; earlier = queued.nextBefore(order, served)) { served.add(earlier); decisions.makeNow(earlier, this); }
+                for (; earlier != SideQueue.NOBODY; earlier = queued.nextBefore(order, served)) {
+                    served.add(earlier);
+                    decisions.makeNow(earlier, this);
+                }
             } else if (bestCost != Long.MAX_VALUE
                     && !patientServed
                     && patient.serveBefore(order, ofYes(order.terms(), bestCost))) {

@@ -129,7 +129,7 @@ final class SideQueue {
     }
 
     /** The oldest order before that one which could use some of the size that is now free, leaving out those that have had their turn. */
-long firstForFreeSize(long before, Set<Long> served) {
+    long firstForFreeSize(long before, Set<Long> served) {
         noteDisplaced();
         return isEmpty() ? NOBODY : firstFor(openings(byCostToBeat.lastKey()), before, served);
     }

@@ -69,12 +69,12 @@ final class WaitingOrders {
     }
 
     /** The same for any size that is free. */
-long nextBefore(Order taker, Set<Long> served) {
-SideQueue queue = queues.get(ContractSide.of(taker));
-return queue == null ? SideQueue.NOBODY : queue.firstForFreeSize(taker.number(), served);
-}
+    long nextBefore(Order taker, Set<Long> served) {
+        SideQueue queue = queues.get(ContractSide.of(taker));
+        return queue == null ? SideQueue.NOBODY : queue.firstForFreeSize(taker.number(), served);
+    }
 
-/**
+    /**
      * The order is about to be planned, and keeps its places in the lines meanwhile. Returns whether some of the size
      * that it held has gone.
      */

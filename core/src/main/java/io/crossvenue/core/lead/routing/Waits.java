@@ -19,16 +19,14 @@ import java.util.function.Predicate;
  * a leg waits for colleagues until they have left, its size has gone or its time is up.
  */
 record Waits(
-            Liquidity liquidity,
-            OrderScheduler scheduler,
-            ReservedPrices reserved,
-            WaitingOrders queued,
-            Time time,
-            Consumer<RoutingEvent> events) {
+        Liquidity liquidity,
+        OrderScheduler scheduler,
+        ReservedPrices reserved,
+        WaitingOrders queued,
+        Time time,
+        Consumer<RoutingEvent> events) {
     /** An order that never expires may wait for ever, which no clock can count to. */
     private static final long ALARM_NS_MAX = 60_000 * Time.MILLIS;
-
-
 
     /**
      * Gives up what the order's waits hold, so that its next plan can use that size.
