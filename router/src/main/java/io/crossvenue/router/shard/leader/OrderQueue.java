@@ -1,5 +1,7 @@
 package io.crossvenue.router.shard.leader;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
 import io.crossvenue.router.RecentShares;
@@ -14,7 +16,8 @@ import java.util.function.LongSupplier;
  * at the desk's usual pace. In a flood the queue is cut and kept short. When it is full, each arrival costs whoever has
  * lately sent most an order.
  *
- * <p>A backlog that is mostly for one contract is a rush on news, which passes within a second or two. It may grow longer.
+ * <p>A backlog that is mostly for one contract is a rush on news, which passes within seconds. It may grow longer,
+ * and waits apart, so that other contracts' orders get every second turn.
  */
 public final class OrderQueue<T> {
     static final int SLICE = 32;
@@ -64,8 +67,14 @@ public final class OrderQueue<T> {
     private final LongSupplier reportsBehindNs;
     private final Outcomes<T> outcomes;
     private final RecentShares shares;
-    private RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
-    private int sliceLeft = SLICE;
+    private final RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
+    
+/** The orders for {@link #rushContract}, if there is one. A flood has none. */
+private final RoundRobin<Waiting<T>> rushing = new RoundRobin<>();
+
+private String rushContract = "";
+private boolean rushGoesNext;
+private int sliceLeft = SLICE;
     private long floodUntilNs;
     private long backlogBeganNs;
     private long countBeganNs;
@@ -91,7 +100,7 @@ public final class OrderQueue<T> {
         void timeOut(T order);
     }
 
-    private record Waiting<T>(String trader, T order, long sinceNs) {}
+    private record Waiting<T>(String trader, String contract, T order, long sinceNs) {}
 
     /** @param reportsBehindNs for how long venues' reports have been waiting for the thread; negative if none is */
     public OrderQueue(Time time, QueueLimits limits, LongSupplier reportsBehindNs, Outcomes<T> outcomes) {
@@ -118,51 +127,68 @@ public final class OrderQueue<T> {
             }
         }
         if (++offered == limits.backlog() + 1) {
-            beginTurns();
+            takeAll().forEach(this::add);
         }
         leadingContract = lead == 0 ? contract : leadingContract;
         lead += contract.equals(leadingContract) ? 1 : -1;
-        if (waiting.size() <= limits.inFlood()) {
-            lead = 0;
-            backlogBeganNs = nowNs;
+        if (size() <= limits.inFlood()) {
+            lead = 0; rushContract = rushing.size() == 0 ? "" : rushContract; backlogBeganNs = nowNs;
             countBeganNs = nowNs;
             offeredBeforeCount = offered - waiting.size();
         } else if (backlogIsFlood(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
-            cut(nowNs);
-        }
-        Waiting<T> arrival = new Waiting<>(trader, order, nowNs);
+            rushContract = ""; takeAll().forEach(each -> addInFlood(each, nowNs)); } 
+        Waiting<T> arrival = new Waiting<>(trader, contract, order, nowNs);
         if (flooded(nowNs)) {
             addInFlood(arrival, nowNs);
         } else {
-            waiting.add(offered <= limits.backlog() ? EVERYONE : trader, arrival);
+            add(arrival); if (lead > limits.inFlood() && isRush() && !leadingContract.equals(rushContract)) { rushContract = leadingContract; takeAll().forEach(this::add); }
         }
         drain();
     }
 
-    private void beginTurns() {
-        RoundRobin<Waiting<T>> inherited = waiting;
-        waiting = new RoundRobin<>();
-        while (inherited.size() > 0) {
-            Waiting<T> next = inherited.remove();
-            waiting.add(next.trader, next);
-        }
-    }
 
-    private boolean backlogIsFlood(long nowNs) {
-        boolean rush = lead > (offered - offeredBeforeCount) / 4;
-        long borne = offered <= limits.backlog()
-                ? limits.backlog()
-                : Math.max(
-                        admittedLastPeriod,
-                        rush && nowNs - backlogBeganNs <= limits.waitMaxMillis() * Time.MILLIS
-                                ? BURSTS_IN_A_RUSH * limits.burst()
-                                : 0);
-        long atOnce = Math.max(limits.burst(), borne);
+
+
+private void add(Waiting<T> order) {
+RoundRobin<Waiting<T>> queue =  order.contract.equals(rushContract) ? rushing : waiting;
+queue.add(offered <= limits.backlog() ? EVERYONE : order.trader, order);
+}
+
+private List<Waiting<T>> takeAll() {
+List<Waiting<T>> all = new ArrayList<>(size());
+while (size() > 0) { all.add(removeNext()); }
+return all;
+}
+
+private int size() { return waiting.size() + rushing.size(); }
+
+private RoundRobin<Waiting<T>> nextQueue() {
+return rushing.size() > 0 && (rushGoesNext || waiting.size() == 0) ? rushing : waiting;
+}
+
+private Waiting<T> removeNext() {
+Waiting<T> next = nextQueue().remove();
+rushGoesNext = !rushGoesNext;
+return next;
+}
+
+private boolean isRush() { return lead > (offered - offeredBeforeCount) / 4; }
+
+/** Once a rush has lasted for as long as an order may wait, no more may queue than will be let in before then. */
+private long borneInRush(long nowNs) {
+long most = (long) BURSTS_IN_A_RUSH * limits.burst();
+long waitMaxNs = limits.waitMaxMillis() * Time.MILLIS;
+return nowNs - backlogBeganNs <= waitMaxNs ? most : Math.min(most, admittedLastPeriod * (waitMaxNs / PERIOD_NS - 1));
+}
+
+private boolean backlogIsFlood(long nowNs) {
+long borne = offered <= limits.backlog() ? limits.backlog() : Math.max(admittedLastPeriod, isRush() ? borneInRush(nowNs) : 0);
+long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;
-        return (tooFast && waiting.size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
-                || (waiting.size() >= atOnce && nowNs - backlogBeganNs > BACKLOG_MAX_NS);
+        return (tooFast && size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
+                || (size() >= atOnce && nowNs - backlogBeganNs > BACKLOG_MAX_NS);
     }
 
     private void addInFlood(Waiting<T> arrival, long nowNs) {
@@ -181,23 +207,16 @@ public final class OrderQueue<T> {
         }
     }
 
-    private void cut(long nowNs) {
-        RoundRobin<Waiting<T>> all = waiting;
-        waiting = new RoundRobin<>();
-        while (all.size() > 0) {
-            addInFlood(all.remove(), nowNs);
-        }
-    }
 
     private boolean flooded(long nowNs) {
         return nowNs - floodUntilNs < 0;
     }
 
     private void drain() {
-        while (waiting.size() > 0) {
+        while (size() > 0) {
             long nowNs = time.nowNs();
-            if (nowNs - waiting.first().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
-                outcomes.timeOut(waiting.remove().order);
+            if (nowNs - nextQueue().first().sinceNs > limits.waitMaxMillis() * Time.MILLIS) {
+                outcomes.timeOut(removeNext().order);
             } else if (sliceLeft == 0) {
                 return;
             } else {
@@ -206,7 +225,7 @@ public final class OrderQueue<T> {
                     time.after(0, () -> nextSlice(nowNs));
                 }
                 admitted++;
-                outcomes.admit(waiting.remove().order);
+                outcomes.admit(removeNext().order);
             }
         }
     }
