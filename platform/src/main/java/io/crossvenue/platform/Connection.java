@@ -1,6 +1,7 @@
 package io.crossvenue.platform;
 
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 
 /** One open byte stream, used only on its loop. */
 public interface Connection {
@@ -26,6 +27,17 @@ public interface Connection {
      * handler had not been given. The old handler hears nothing more. The socket must be able to take all that was sent.
      */
     void moveTo(Loop loop, Handler handler);
+
+    /**
+     * The same for a connection that must go on working while this loop gets round to the move. It asks for the new handler
+     * at its last moment here. It stays if it has closed by then, or has bytes that the socket will not take.
+     */
+    default void moveIfIdle(Loop loop, Supplier<Handler> leaving) {
+        flush();
+        if (backlogBytes() == 0) {
+            moveTo(loop, leaving.get());
+        }
+    }
 
     /** Writes what the socket takes at once, and closes. Nothing more is received; {@code closed} follows later. */
     void close();

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An open channel. All that one turn of the loop sends is gathered into one write. */
@@ -32,6 +33,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     private @Nullable ByteBuf gathered;
     private @Nullable String closeReason;
     private boolean readingPaused;
+    private boolean leavingSoon;
     private boolean moving;
     private boolean closedHere;
     private boolean inactive;
@@ -86,19 +88,48 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void moveTo(Loop target, Handler next) {
         flush();
-        moving = true;
-        channel.config().setAutoRead(false);
-        NettyLoop destination = (NettyLoop) target;
+        stopDelivering();
         NettyLoop origin = loop;
         // The extra hop lets the events that leaving its loop queues for a channel run there first.
-        channel.deregister()
-                .addListener(left -> origin.execute(() -> {
-                    loop = destination;
-                    destination
-                            .eventLoop()
-                            .register(channel)
-                            .addListener(joined -> destination.execute(() -> arrive(next)));
-                }));
+        channel.deregister().addListener(left -> origin.execute(() -> join((NettyLoop) target, next)));
+    }
+
+    @Override
+    public void moveIfIdle(Loop target, Supplier<Handler> leaving) {
+        if (leavingSoon) {
+            return;
+        }
+        leavingSoon = true;
+        // Netty queues a task for this, so the one below runs straight after it, however long the queue is.
+        channel.deregister();
+        loop.execute(() -> {
+            leavingSoon = false;
+            flush();
+            if (closedHere || !channel.isActive()) {
+                inactive = true;
+                deliver();
+            } else if (backlogBytes() > 0) {
+                // This thread may have queued a task to write the rest, which must not run beside another thread's
+                // writes.
+                loop.eventLoop().register(channel);
+                channel.flush();
+            } else {
+                stopDelivering();
+                join((NettyLoop) target, leaving.get());
+            }
+        });
+    }
+
+    private void stopDelivering() {
+        moving = true;
+        channel.config().setAutoRead(false);
+    }
+
+    /** Registering is a task of the destination's too, and runs first. */
+    private void join(NettyLoop destination, Handler next) {
+        loop = destination;
+        destination.eventLoop().register(channel);
+        destination.execute(() -> arrive(next));
     }
 
     private void arrive(Handler next) {

@@ -57,28 +57,21 @@ final class RoamingConnection implements Connection, Connection.Handler {
         thread = threads.apply(loop);
     }
 
-    /**
-     * Moves the socket to that thread, or home if there is none. It does nothing while the socket is on its way home, or has
-     * bytes still to write, since the thread that it left would go on writing them.
-     */
+    /** Moves the socket to that thread, or home if there is none. One that is moving, or has bytes still to write, is left for the next call. */
     void placeOn(@Nullable Loop second) {
-        if (second == null && atHome) {
-            return;
-        }
-        flush();
-        if (backlogBytes() > 0) {
-            return;
-        }
         if (second != null && atHome) {
-            atHome = false;
-            mayHaveUnread = true;
-            socketBacklogBytes = socket().backlogBytes();
-            visit = new Visit(second, socket(), unread, () -> loop.execute(this::deliver));
-            socket().moveTo(second, visit);
-        } else if (second == null && visit != null) {
+            socket().moveIfIdle(second, () -> leaveFor(second));
+        } else if (second == null && visit != null && backlogBytes() == 0) {
             withSocket(() -> socket().moveTo(loop, this));
             visit = null;
         }
+    }
+
+    private Handler leaveFor(Loop second) {
+        atHome = false;
+        mayHaveUnread = true;
+        visit = new Visit(second, socket(), unread, () -> loop.execute(this::deliver));
+        return visit;
     }
 
     @Override

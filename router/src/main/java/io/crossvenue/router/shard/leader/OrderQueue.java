@@ -1,10 +1,10 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.ArrayList;
-import java.util.List;
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
 import io.crossvenue.router.RecentShares;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
 
 /**
@@ -68,13 +68,13 @@ public final class OrderQueue<T> {
     private final Outcomes<T> outcomes;
     private final RecentShares shares;
     private final RoundRobin<Waiting<T>> waiting = new RoundRobin<>();
-    
-/** The orders for {@link #rushContract}, if there is one. A flood has none. */
-private final RoundRobin<Waiting<T>> rushing = new RoundRobin<>();
 
-private String rushContract = "";
-private boolean rushGoesNext;
-private int sliceLeft = SLICE;
+    /** The orders for {@link #rushContract}, if there is one. A flood has none. */
+    private final RoundRobin<Waiting<T>> rushing = new RoundRobin<>();
+
+    private String rushContract = "";
+    private boolean rushGoesNext;
+    private int sliceLeft = SLICE;
     private long floodUntilNs;
     private long backlogBeganNs;
     private long countBeganNs;
@@ -132,59 +132,74 @@ private int sliceLeft = SLICE;
         leadingContract = lead == 0 ? contract : leadingContract;
         lead += contract.equals(leadingContract) ? 1 : -1;
         if (size() <= limits.inFlood()) {
-            lead = 0; rushContract = rushing.size() == 0 ? "" : rushContract; backlogBeganNs = nowNs;
+            lead = 0;
+            rushContract = rushing.size() == 0 ? "" : rushContract;
+            backlogBeganNs = nowNs;
             countBeganNs = nowNs;
             offeredBeforeCount = offered - waiting.size();
         } else if (backlogIsFlood(nowNs)) {
             floodUntilNs = nowNs + CALM_NS;
-            rushContract = ""; takeAll().forEach(each -> addInFlood(each, nowNs)); } 
+            rushContract = "";
+            takeAll().forEach(each -> addInFlood(each, nowNs));
+        }
         Waiting<T> arrival = new Waiting<>(trader, contract, order, nowNs);
         if (flooded(nowNs)) {
             addInFlood(arrival, nowNs);
         } else {
-            add(arrival); if (lead > limits.inFlood() && isRush() && !leadingContract.equals(rushContract)) { rushContract = leadingContract; takeAll().forEach(this::add); }
+            add(arrival);
+            if (lead > limits.inFlood() && isRush() && !leadingContract.equals(rushContract)) {
+                rushContract = leadingContract;
+                takeAll().forEach(this::add);
+            }
         }
         drain();
     }
 
+    private void add(Waiting<T> order) {
+        RoundRobin<Waiting<T>> queue = order.contract.equals(rushContract) ? rushing : waiting;
+        queue.add(offered <= limits.backlog() ? EVERYONE : order.trader, order);
+    }
 
+    private List<Waiting<T>> takeAll() {
+        List<Waiting<T>> all = new ArrayList<>(size());
+        while (size() > 0) {
+            all.add(removeNext());
+        }
+        return all;
+    }
 
+    private int size() {
+        return waiting.size() + rushing.size();
+    }
 
-private void add(Waiting<T> order) {
-RoundRobin<Waiting<T>> queue =  order.contract.equals(rushContract) ? rushing : waiting;
-queue.add(offered <= limits.backlog() ? EVERYONE : order.trader, order);
-}
+    private RoundRobin<Waiting<T>> nextQueue() {
+        return rushing.size() > 0 && (rushGoesNext || waiting.size() == 0) ? rushing : waiting;
+    }
 
-private List<Waiting<T>> takeAll() {
-List<Waiting<T>> all = new ArrayList<>(size());
-while (size() > 0) { all.add(removeNext()); }
-return all;
-}
+    private Waiting<T> removeNext() {
+        Waiting<T> next = nextQueue().remove();
+        rushGoesNext = !rushGoesNext;
+        return next;
+    }
 
-private int size() { return waiting.size() + rushing.size(); }
+    private boolean isRush() {
+        return lead > (offered - offeredBeforeCount) / 4;
+    }
 
-private RoundRobin<Waiting<T>> nextQueue() {
-return rushing.size() > 0 && (rushGoesNext || waiting.size() == 0) ? rushing : waiting;
-}
+    /** Once a rush has lasted for as long as an order may wait, no more may queue than will be let in before then. */
+    private long borneInRush(long nowNs) {
+        long most = (long) BURSTS_IN_A_RUSH * limits.burst();
+        long waitMaxNs = limits.waitMaxMillis() * Time.MILLIS;
+        return nowNs - backlogBeganNs <= waitMaxNs
+                ? most
+                : Math.min(most, admittedLastPeriod * (waitMaxNs / PERIOD_NS - 1));
+    }
 
-private Waiting<T> removeNext() {
-Waiting<T> next = nextQueue().remove();
-rushGoesNext = !rushGoesNext;
-return next;
-}
-
-private boolean isRush() { return lead > (offered - offeredBeforeCount) / 4; }
-
-/** Once a rush has lasted for as long as an order may wait, no more may queue than will be let in before then. */
-private long borneInRush(long nowNs) {
-long most = (long) BURSTS_IN_A_RUSH * limits.burst();
-long waitMaxNs = limits.waitMaxMillis() * Time.MILLIS;
-return nowNs - backlogBeganNs <= waitMaxNs ? most : Math.min(most, admittedLastPeriod * (waitMaxNs / PERIOD_NS - 1));
-}
-
-private boolean backlogIsFlood(long nowNs) {
-long borne = offered <= limits.backlog() ? limits.backlog() : Math.max(admittedLastPeriod, isRush() ? borneInRush(nowNs) : 0);
-long atOnce = Math.max(limits.burst(), borne);
+    private boolean backlogIsFlood(long nowNs) {
+        long borne = offered <= limits.backlog()
+                ? limits.backlog()
+                : Math.max(admittedLastPeriod, isRush() ? borneInRush(nowNs) : 0);
+        long atOnce = Math.max(limits.burst(), borne);
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;
         return (tooFast && size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
@@ -206,7 +221,6 @@ long atOnce = Math.max(limits.burst(), borne);
             outcomes.shed(arrival.order);
         }
     }
-
 
     private boolean flooded(long nowNs) {
         return nowNs - floodUntilNs < 0;

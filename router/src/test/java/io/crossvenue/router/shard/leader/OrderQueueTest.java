@@ -1,14 +1,14 @@
 package io.crossvenue.router.shard.leader;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.router.QueueLimits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -64,30 +64,32 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
-void aRushOfFiveSecondsThatTheLeaderNearlyKeepsUpWithIsTakenWhole() {
-settleIn();
-rush = true;
+    void aRushOfFiveSecondsThatTheLeaderNearlyKeepsUpWithIsTakenWhole() {
+        settleIn();
+        rush = true;
 
-run(500, 10, OrderQueue.SLICE + 8);
-run(200, 10, 0);
+        run(500, 10, OrderQueue.SLICE + 8);
+        run(200, 10, 0);
 
-assertThat(admitted).hasSize(500 * (OrderQueue.SLICE + 8));
-}
+        assertThat(admitted).hasSize(500 * (OrderQueue.SLICE + 8));
+    }
 
-@Test
-void otherContractsOrdersDoNotWaitBehindARushAndItsOwnKeepTheirOrder() {
-settleIn();
-rush = true;
+    @Test
+    void otherContractsOrdersDoNotWaitBehindARushAndItsOwnKeepTheirOrder() {
+        settleIn();
+        rush = true;
 
-run(100, 10, 3 * OrderQueue.SLICE / 2);
+        run(100, 10, 3 * OrderQueue.SLICE / 2);
 
-Map<Boolean, List<Integer>> byHeat = admitted.stream().collect(Collectors.partitioningBy(order -> (order + 1) % 4 > 0));
-assertThat(waiting()).isGreaterThan(1_500);
-assertThat(byHeat.get(false)).hasSize(100 * 3 * OrderQueue.SLICE / 8);
-assertThat(byHeat.get(true)).isSorted();
-}
+        Map<Boolean, List<Integer>> byHeat =
+                admitted.stream().collect(Collectors.partitioningBy(order -> (order + 1) % 4 > 0));
+        assertThat(waiting()).isGreaterThan(1_500);
+        assertThat(byHeat.get(false)).hasSize(100 * 3 * OrderQueue.SLICE / 8);
+        assertThat(byHeat.get(true)).isSorted();
+    }
 
-@Test void aFloodIsShedAtOnceWhileTheThreadWorksAtItsFullPace() {
+    @Test
+    void aFloodIsShedAtOnceWhileTheThreadWorksAtItsFullPace() {
         settleIn();
         run(200, 10, 10 * OrderQueue.SLICE);
 
