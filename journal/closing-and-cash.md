@@ -32,6 +32,7 @@ Two excuses were wider than the promise. Each now has cases that the earlier che
 | An order passed over a venue where its trader had a close | Any query about that close, however old | An answer about it was withheld, or its child was not found, while the order worked. |
 
 Neither check fired in 300 fresh campaign seeds, or in 160 with only two traders and three contracts. So they found no bug in the router.
+But that is weak evidence for the first: a router that was altered not to withdraw a close after a bust also passed 60 such seeds. The campaign's closes rest for 2.5 s at most, so `ClosingTest` must hold that promise.
 
 ## Through failovers
 

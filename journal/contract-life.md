@@ -45,8 +45,21 @@ Replacing 19,900 symbols took 8.6 s, and raised a bystander's p99 acknowledgemen
 In that run, paging through all the contracts took 71 s, since each page sorts them all.
 Contracts are now in the order of their names, not of their listing.
 
+**Replacing 20,000.** Three routers with 2 GB each ran on 14 cores, with 199,000 contracts on three venues that did not know their symbols. A bystander sent 100 orders a second, while three uploads each gave new symbols to 20,000 contracts drawn at random.
+
+| | The bystander's p99, in ms | Idle | An upload |
+|---|--:|--:|--:|
+| Steps of 500 rows | 111, 91, 123 | 12.3 | 3.9 to 4.4 s |
+| The three changes below | 52, 48, 55 | 5.5 | 3.0 to 3.3 s |
+
+- An upload now goes in steps of 100 rows. It makes five times as many revisions, which shortens the span of `admin history`.
+- `MarketMemory` priced every contract with no quote each second, which took a third of the samples on the leader's thread. It now skips them.
+- A block whose names have not changed shares them and their index with its last version.
+
+They were timed only together. **The target of 50 ms is still just missed.** What is left is the collector, which pauses each router for 30 to 45 ms during an upload.
+
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
-This was the core alone.
+This was the core alone. `DailyListingsTest` plays such days on whole routers, in virtual time. At full size it was stopped after its first month, when the desk had 21,001 contracts and 21,000 retired names, as it should.
 
 ## A name stands for one market
 

@@ -47,7 +47,18 @@ The first guess, that allocation was the cost, was wrong for the sums by contrac
 The totals take 11 MB for 30,000 contracts on six venues, and each fill copies its contract's 400 bytes. A contract with carried size, or one that only some venues have paid out, is still summed from its positions.
 A sum by trader needs each position's mark, so it has no totals. No sum runs on the shard's thread.
 
-On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no positions and 2.4 ms with 200. The shard's thread spent 0.12 and 0.64 ms on it. The effect on a busy shard has not been measured.
+On an idle cluster of three routers, `GET /v1/positions` took 1.2 ms with no positions and 2.4 ms with 200. The shard's thread spent 0.12 and 0.64 ms on it.
+
+One run of `desk-peak` (seed 44801, without its burst) on 14 cores had 200 reads of positions a second during every other four seconds, eight times. Readers were drawn with the orders' own skew. It ran before the running totals.
+
+| p99, in ms | No readers | With them |
+|---|--:|--:|
+| To acknowledgement | 7.7 | 7.5 |
+| To done, for `ioc` orders | 76.6 | 80.8 |
+
+The windows' own p99 to acknowledgement ran from 4.1 to 16.7 ms without readers, and from 4.8 to 9.1 with them. A read took 4.8 ms at the median and 23 ms at the p99.
+Near the end of that run, with about 41,000 positions, each of the desk's sums took 60 to 90 ms. A statement of 71,693 rows for 1,800 traders took 4.1 s.
+A statement reads every kept order, one trader after another, so its time grows with retention and not with its span. No larger one has been timed.
 
 ## The statement
 

@@ -26,6 +26,10 @@ final class PositionTable {
     private long hash;
     private long bytes;
 
+    // An order's fills come together, so the row that was written last is often the next to be read.
+    private byte @Nullable [] lastRow;
+    private TraderPosition lastWritten = TraderPosition.NONE;
+
     PositionTable(PositionState state) {
         venues = new ArrayList<>(state.venues());
         Map<String, DeskHolding.Builder> sums = new HashMap<>();
@@ -56,7 +60,7 @@ final class PositionTable {
 
     TraderPosition get(String trader, String contract) {
         Portfolio own = traders.get(trader);
-        return PositionFormat.read(own == null ? null : own.get(contract), venues);
+        return read(own == null ? null : own.get(contract));
     }
 
     DeskHolding in(String contract) {
@@ -93,10 +97,12 @@ final class PositionTable {
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
         Portfolio own = changeable(trader);
         byte[] old = own.get(contract);
-        TraderPosition was = PositionFormat.read(old, venues);
+        TraderPosition was = read(old);
         TraderPosition now = change.apply(was);
         byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues);
         own.put(contract, row);
+        lastRow = row;
+        lastWritten = now;
         count(trader, contract, old, -1);
         count(trader, contract, row, 1);
         sum(trader, contract, was, now);
@@ -124,6 +130,10 @@ final class PositionTable {
         String keptAs = RETIRED + contract;
         in(keptAs).traders().forEach(trader -> change(trader, keptAs, kept -> TraderPosition.NONE));
         contracts.remove(keptAs);
+    }
+
+    private TraderPosition read(byte @Nullable [] row) {
+        return row != null && row == lastRow ? lastWritten : PositionFormat.read(row, venues);
     }
 
     private Portfolio changeable(String trader) {

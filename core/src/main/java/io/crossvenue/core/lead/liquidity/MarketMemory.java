@@ -7,13 +7,13 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.ledger.LastMarket;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Logs each contract's {@link LastMarket} within a second of its first quote, and then every ten seconds if it has moved. */
@@ -84,8 +84,8 @@ public final class MarketMemory {
         if (logged != null && !refresh) {
             return;
         }
-        OptionalInt toBuy = new MarketPrice(liquidity, contract, Outcome.YES, Side.BUY).seen();
-        OptionalInt toSell = new MarketPrice(liquidity, contract, Outcome.YES, Side.SELL).seen();
+        OptionalInt toBuy = price(contract, Side.BUY);
+        OptionalInt toSell = price(contract, Side.SELL);
         if (toBuy.isPresent() && toSell.isPresent()) {
             LastMarket now = new LastMarket(contract, toBuy.getAsInt(), toSell.getAsInt(), quoted(contract));
             if (!now.equals(logged)) {
@@ -96,10 +96,27 @@ public final class MarketMemory {
         }
     }
 
+    /** Most of a large desk's contracts may never have had a price, and each of those is asked about every second. */
+    private OptionalInt price(String contract, Side side) {
+        for (Book book : liquidity.books(contract)) {
+            if (isQuoted(book)) {
+                return new MarketPrice(liquidity, contract, Outcome.YES, side).seen();
+            }
+        }
+        return OptionalInt.empty();
+    }
+
+    private static boolean isQuoted(Book book) {
+        return (book.bestPrice(Side.BUY)
+                        | book.bestPrice(Side.SELL)
+                        | book.lastPrice(Side.BUY)
+                        | book.lastPrice(Side.SELL))
+                != 0;
+    }
+
     private List<Long> quoted(String contract) {
         return liquidity.books(contract).stream()
-                .filter(book -> Stream.of(Side.values())
-                        .anyMatch(side -> book.bestPrice(side) != 0 || book.lastPrice(side) != 0))
+                .filter(MarketMemory::isQuoted)
                 .map(book -> LastMarket.mark(book.listing()))
                 .toList();
     }
