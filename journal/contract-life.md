@@ -57,9 +57,11 @@ Contracts are now in the order of their names, not of their listing.
 - A block whose names have not changed shares them and their index with its last version.
 
 They were timed only together. **The target of 50 ms is still just missed.** What is left is the collector, which pauses each router for 30 to 45 ms during an upload.
+A `SymbolIndex` with eight times as many buckets copies less at each step, but gave 60, 51 and 56 ms, and was not kept.
 
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
-This was the core alone. `DailyListingsTest` plays such days on whole routers, in virtual time. At full size it was stopped after its first month, when the desk had 21,001 contracts and 21,000 retired names, as it should.
+This was the core alone. `DailyListingsTest` plays such days on whole routers, in virtual time. At full size it was stopped after 90 days, so a whole year on whole routers, and their start-up, are untimed.
+After 30, 60 and 90 days the desk had the same 21,001 contracts and 21,000 retired names. Its stored form took 4,163, 4,221 and 4,279 KB, with its history still short of its bound. Three routers and their virtual disks held 428, 440 and 442 MB.
 
 ## A name stands for one market
 
