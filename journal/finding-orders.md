@@ -28,8 +28,30 @@ An earlier release's archive gets its rows in the background. Doing that at the 
 ## The report
 
 Sums kept at the time of writing would answer at once. But every order would pay for them, and with thousands of contracts a row for each minute and contract is hardly smaller than the orders.
-So the report reads the orders, on the replica, and only sums cross the network. It adds up 2,000 in 10 ms at either size, so ten million would take about 50 s. It skips the stretches of 2,048 orders that are outside its span.
+So the first version read the orders, on the replica, and only sums crossed the network. Ten million took 48 s. Reading skips the stretches of 2,048 orders that are outside its span.
 
 An order can finish or be corrected between two slices. So the last slice takes a picture of memory, and each version counts from exactly one side of the point to which that picture had evicted. A corrected version counts as its difference from the one before.
 
-**What is left.** A report on a busy week takes minutes. Sums by venue for each stretch would be small, and would make the usual report instant.
+### Stored sums
+
+Each replica now adds up every 32,000 stored orders in the background (`ExecutionSums`). The other options were not built.
+
+| Option | Why not |
+|---|---|
+| Sums by venue for each stretch of 2,048 | Reports by trader and by contract would stay slow. |
+| Keep the sums of the last report | The first report after each start would still take 48 s. |
+| Use a run's sums only if the span covers all of it | One long-lived order in each run would make a report read them all. So a run also keeps its orders' times of entry, and a report reads just the few on one side of its span's end. |
+
+Corrected versions stay out of the sums, because what one adds depends on whether the version before it is still kept. `ExecutionSumsTest` compares random spans with a plain tally.
+
+`OrderStoreBenchmark` gave these times for ten million orders of 1,800 traders in 1,000 contracts, on two cores of a busy machine. They cover the store and the merging, but no network. Each is the median and the worst of five.
+
+| By | All orders | A random half |
+|---|--:|--:|
+| Venue, with no sums (one run) | 48.4 s | |
+| Venue | 0.21 and 0.56 s | 0.11 and 0.34 s |
+| Trader | 1.34 and 1.53 s | 0.64 and 0.77 s |
+| Contract | 0.62 and 0.64 s | 0.47 and 0.57 s |
+
+**The price** is 8.6 µs of CPU and 19 KB of garbage for each order on each replica, beside the 6.7 µs of storing it. So a shard sums under 5,000 orders a second, and a busier one catches up later.
+Its effect on a cluster's top rate has not been measured.

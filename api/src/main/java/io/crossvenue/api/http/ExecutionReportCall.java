@@ -8,6 +8,7 @@ import io.crossvenue.core.execution.ExecutionFigures.Measure;
 import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.execution.ExecutionTally;
 import io.crossvenue.router.call.Call;
+import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.Map;
@@ -56,19 +57,26 @@ final class ExecutionReportCall {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     private void ask(int shard, Call.TallyExecution slice, CompletableFuture<Boolean> done) {
-        front.tallyExecution(shard, slice).whenComplete((part, failure) -> {
-            if (failure != null || call.request().response().closed()) {
-                failed = true;
-                done.completeExceptionally(failure == null ? Problem.clientGone() : failure);
-                return;
-            }
-            tally.add(part.rows());
-            if (slice.last() || failed) {
-                done.complete(true);
-            } else {
-                ask(shard, new Call.TallyExecution(asked, part.through(), !part.more()), done);
-            }
-        });
+        front.tallyExecution(shard, slice)
+                .thenCompose(part -> call.offLoop(() -> add(part)))
+                .whenComplete((part, failure) -> {
+                    if (failure != null || call.request().response().closed()) {
+                        failed = true;
+                        done.completeExceptionally(failure == null ? Problem.clientGone() : failure);
+                        return;
+                    }
+                    if (slice.last() || failed) {
+                        done.complete(true);
+                    } else {
+                        ask(shard, new Call.TallyExecution(asked, part.through(), !part.more()), done);
+                    }
+                });
+    }
+
+    /** Several shards' slices can be on worker threads at once. */
+    private synchronized Notice.Tallied add(Notice.Tallied slice) {
+        slice.parts().forEach(tally::add);
+        return slice;
     }
 
     private void write(JsonOut out, ExecutionTally report) {

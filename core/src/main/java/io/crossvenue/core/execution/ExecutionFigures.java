@@ -1,22 +1,20 @@
 package io.crossvenue.core.execution;
 
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
 import java.util.Arrays;
-import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.OptionalLong;
-import java.util.TreeMap;
 
 /** One row of the report. All of it is sums, so rows can be added in any order, and a correction is a difference. */
-@SuppressWarnings("EnumOrdinal") // The sums are never stored.
+@SuppressWarnings("EnumOrdinal") // See Measure.
 public final class ExecutionFigures {
     private static final int MEASURES = Measure.values().length;
 
     private final long[] sums = new long[MEASURES];
-    private final NavigableMap<Long, Long> answerTimes = new TreeMap<>();
-    private final NavigableMap<Long, Long> doneTimes = new TreeMap<>();
+    private final TimeCounts answerTimes = new TimeCounts();
+    private final TimeCounts doneTimes = new TimeCounts();
 
-    /** What is summed. The OpenAPI document says what each means. */
+    /** What is summed. The OpenAPI document says what each means. Archives store the sums in this order, so any change needs a new folder version. */
     public enum Measure {
         ORDERS,
         ASKED,
@@ -32,21 +30,18 @@ public final class ExecutionFigures {
         LOST
     }
 
-    /** A row on its way to another router. The maps count times, in microseconds. */
-    public record Packed(List<Long> sums, Map<Long, Long> answerTimes, Map<Long, Long> doneTimes) {}
-
     public long sum(Measure measure) {
         return sums[measure.ordinal()];
     }
 
     /** From a child's saving to its venue's first word. Empty if no child has had one. */
     public OptionalLong answerMicros(int percentile) {
-        return percentile(answerTimes, percentile);
+        return answerTimes.percentile(percentile);
     }
 
     /** From an {@code ioc} order's entry to its end. */
     public OptionalLong doneMicros(int percentile) {
-        return percentile(doneTimes, percentile);
+        return doneTimes.percentile(percentile);
     }
 
     void add(Measure measure, long amount) {
@@ -54,40 +49,31 @@ public final class ExecutionFigures {
     }
 
     void answered(long micros, long count) {
-        answerTimes.merge(toTwoDigits(micros), count, Long::sum);
+        answerTimes.add(micros, count);
     }
 
     void done(long micros, long count) {
-        doneTimes.merge(toTwoDigits(micros), count, Long::sum);
+        doneTimes.add(micros, count);
     }
 
-    void add(Packed other) {
-        Arrays.setAll(sums, index -> sums[index] + other.sums.get(index));
-        other.answerTimes.forEach(this::answered);
-        other.doneTimes.forEach(this::done);
+    boolean isEmpty() {
+        return Arrays.stream(sums).allMatch(sum -> sum == 0);
     }
 
-    Packed packed() {
-        return new Packed(Arrays.stream(sums).boxed().toList(), answerTimes, doneTimes);
-    }
-
-    /** Rounding bounds the number of different times. One can be negative if a leader with a slower clock took over. */
-    private static long toTwoDigits(long micros) {
-        long unit = 1;
-        while (micros / unit >= 100) {
-            unit *= 10;
+    /** Adds what another row has written. */
+    void add(ByteReader in) {
+        for (int i = 0; i < MEASURES; i++) {
+            sums[i] += in.signed();
         }
-        return Math.max(0, micros / unit * unit);
+        answerTimes.add(in);
+        doneTimes.add(in);
     }
 
-    private static OptionalLong percentile(NavigableMap<Long, Long> times, int percentile) {
-        long left = (times.values().stream().mapToLong(Long::longValue).sum() * percentile + 99) / 100;
-        for (Map.Entry<Long, Long> time : times.entrySet()) {
-            left -= time.getValue();
-            if (left <= 0 && time.getValue() > 0) {
-                return OptionalLong.of(time.getKey());
-            }
+    void write(ByteWriter out) {
+        for (long sum : sums) {
+            out.signed(sum);
         }
-        return OptionalLong.empty();
+        answerTimes.write(out);
+        doneTimes.write(out);
     }
 }

@@ -8,4 +8,12 @@ public record ExecutionQuery(By by, long fromMicros, long toMicros) {
         TRADER,
         CONTRACT
     }
+
+    public static ExecutionQuery ofAll(By by) {
+        return new ExecutionQuery(by, Long.MIN_VALUE, Long.MAX_VALUE);
+    }
+
+    public boolean covers(long enteredMicros) {
+        return enteredMicros >= fromMicros && enteredMicros < toMicros;
+    }
 }

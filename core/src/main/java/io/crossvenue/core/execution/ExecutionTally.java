@@ -1,6 +1,8 @@
 package io.crossvenue.core.execution;
 
 import io.crossvenue.core.execution.ExecutionFigures.Measure;
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -17,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Adds orders up into the report's rows and its total. */
 public final class ExecutionTally {
-    private static final String TOTAL = "";
+    private static final int ROW_BYTES = 64;
 
     private final ExecutionQuery query;
     private final Map<String, ExecutionFigures> rows = new HashMap<>();
@@ -31,13 +33,15 @@ public final class ExecutionTally {
         return total;
     }
 
+    /** A row whose orders have all been taken out is left out. */
     public Map<String, ExecutionFigures> rows() {
+        rows.values().removeIf(ExecutionFigures::isEmpty);
         return rows;
     }
 
     /** Show it an open order once, and a final one in each of its versions. It takes out the version that a corrected one replaces. */
     public void add(Order order, LongFunction<@Nullable Order> byVersion) {
-        if (order.createdAtMicros() >= query.fromMicros() && order.createdAtMicros() < query.toMicros()) {
+        if (query.covers(order.createdAtMicros())) {
             count(order, 1);
             Order replaced = order.supersedes() == 0 ? null : byVersion.apply(order.supersedes());
             if (replaced != null) {
@@ -46,15 +50,26 @@ public final class ExecutionTally {
         }
     }
 
-    public void add(Map<String, ExecutionFigures.Packed> packed) {
-        packed.forEach((name, figures) -> (name.equals(TOTAL) ? total : row(name)).add(figures));
+    /** Takes out an order that some packed sums count, although the query does not cover it. */
+    public void takeOut(Order order) {
+        count(order, -1);
     }
 
-    /** Nothing may be added afterwards. */
-    public Map<String, ExecutionFigures.Packed> packed() {
-        Map<String, ExecutionFigures.Packed> packed = new HashMap<>(Map.of(TOTAL, total.packed()));
-        rows.forEach((name, figures) -> packed.put(name, figures.packed()));
-        return packed;
+    /** Adds what another tally has {@link #packed}. */
+    public void add(byte[] packed) {
+        ByteReader in = new ByteReader(packed);
+        total.add(in);
+        for (int left = in.count(); left > 0; left--) {
+            row(in.text()).add(in);
+        }
+    }
+
+    public byte[] packed() {
+        ByteWriter out = new ByteWriter(ROW_BYTES * (1 + rows.size()));
+        total.write(out);
+        out.number(rows.size());
+        rows.forEach((name, figures) -> figures.write(out.text(name)));
+        return out.toBytes();
     }
 
     private void count(Order order, int times) {

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
@@ -42,8 +43,11 @@ public interface FinishedOrders {
     @Nullable
     Order inVersion(long version);
 
-    /** This version or a later one, such that no order in between entered at or after the first time and before the second. */
-    long skipEnteredOutside(long afterVersion, long fromMicros, long toMicros);
+    /** Adds up the orders after the first version for a few milliseconds, and goes no further than the second. */
+    Tallied tally(ExecutionQuery query, long afterVersion, long lastVersion);
+
+    /** Packed tallies, whose sum counts the orders through this version. */
+    record Tallied(List<byte[]> parts, long through) {}
 
     /** No order with a version above this one has been removed or lost. Ask after reading the orders. */
     long wholeAfter();

@@ -1,5 +1,6 @@
 package io.crossvenue.router.archive;
 
+import io.crossvenue.core.execution.ExecutionQuery;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
@@ -42,6 +43,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     private final OrderSeries series;
     private final OrderIndexes indexes;
     private final OrderSieve sieve;
+    private final ExecutionSums sums;
     private final HoldingRows holdings;
     private volatile ArchivePosition position;
     private volatile Unindexed recent;
@@ -66,6 +68,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
 
             recent = Unindexed.stored(tables);
             sieve = new OrderSieve(tables, recent.after);
+            sums = new ExecutionSums(tables, series, position.removedThrough());
             rebuildRecent();
             tables.sync(); // A process that was killed leaves writes that can be read, and could still be lost.
         } catch (RuntimeException e) {
@@ -182,7 +185,20 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
-    public long skipEnteredOutside(long afterVersion, long fromMicros, long toMicros) {
+    public Tallied tally(ExecutionQuery query, long afterVersion, long lastVersion) {
+        return new ExecutionSlice(tables, this, query, lastVersion).after(afterVersion);
+    }
+
+    boolean sumsAreBehind() {
+        return sums.isBehind();
+    }
+
+    void sumMore(int runOrders) {
+        sums.step(position.removedThrough(), runOrders);
+    }
+
+    /** This version or a later one, such that no order in between entered at or after the first time and before the second. */
+    long skipEnteredOutside(long afterVersion, long fromMicros, long toMicros) {
         return sieve.skipEnteredOutside(afterVersion, position.through(), fromMicros, toMicros);
     }
 
@@ -416,6 +432,7 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
         holdings.survey(batch.changes);
         batch.write(next);
         batch.orders.forEach(sieve::add);
+        sums.stored(batch.orders.size());
         batch.orders.forEach(order -> recent.add(order, holdings.changeBy(order)));
         reach(next);
     }

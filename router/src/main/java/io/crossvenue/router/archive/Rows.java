@@ -13,6 +13,7 @@ import java.util.function.BiConsumer;
  */
 final class Rows {
     static final byte[] COPIED_THROUGH = {'c'};
+    static final byte[] SUMMED_THROUGH = {'e'};
     static final byte[] FORMAT = {'f'};
 
     static final byte[] INDEXED = {'i'};
@@ -94,6 +95,11 @@ final class Rows {
 
     static byte[] stretch(long lastVersion) {
         return numbered("E", lastVersion);
+    }
+
+    /** One of the rows of the {@link SummedRun} that ends with this version. */
+    static byte[] sums(char part, long lastVersion) {
+        return numbered("Q" + part, lastVersion);
     }
 
     static byte[] tradeTime(long block) {

@@ -76,6 +76,8 @@ public final class ShardArchive implements Archive {
     private long lossHeardNs;
 
     private int writes;
+
+    private boolean summingPlanned;
     private long syncs;
     private boolean gathering;
     private boolean syncPlanned;
@@ -112,6 +114,7 @@ public final class ShardArchive implements Archive {
         loop.execute(() -> {
             retention.start();
             catchSieveUp();
+            planSumming();
             new Scrub(loop, workers, archivePeers, this::synced).start();
         });
     }
@@ -389,6 +392,15 @@ public final class ShardArchive implements Archive {
         }
     }
 
+    private void planSumming() {
+        if (!summingPlanned && workers.sumsAreBehind()) {
+            summingPlanned = true;
+            loop.schedule(
+                    ExecutionSums.PAUSE_NS,
+                    () -> write(store -> store.sumMore(ExecutionSums.RUN_ORDERS), () -> summingPlanned = false));
+        }
+    }
+
     /** A store that is being replaced takes no change, and whoever asked for it goes on as if it had changed nothing. */
     private void write(Consumer<OrderStore> change, Runnable then) {
         if (rewinding) {
@@ -411,6 +423,7 @@ public final class ShardArchive implements Archive {
                     stored = checked ? held : stored;
                     then.run();
                     planSync();
+                    planSumming();
                     advance();
                 });
     }

@@ -65,6 +65,10 @@ final class StoreWorkers {
         return store.sieveIsBehind();
     }
 
+    boolean sumsAreBehind() {
+        return store.sumsAreBehind();
+    }
+
     long countedThrough() {
         return store.countedThrough();
     }

@@ -5,7 +5,6 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.DeskVersion;
-import io.crossvenue.core.execution.ExecutionFigures;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Order;
@@ -17,8 +16,10 @@ import io.crossvenue.core.position.Valuation;
 import io.crossvenue.core.session.FixSession;
 import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.replication.ReplicaStatus;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica tells a front. */
 public sealed interface Notice {
@@ -73,7 +74,21 @@ public sealed interface Notice {
     record Matches(long id, List<Order> orders, long restBelow) implements Notice {}
 
     /** The figures of the archived orders through a version, and whether the archive has more. */
-    record Tallied(long id, Map<String, ExecutionFigures.Packed> rows, long through, boolean more) implements Notice {}
+    record Tallied(long id, List<byte[]> parts, long through, boolean more) implements Notice {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Tallied that
+                    && id == that.id
+                    && through == that.through
+                    && more == that.more
+                    && Arrays.deepEquals(parts.toArray(), that.parts.toArray());
+        }
+
+        @Override
+        public int hashCode() {
+            return Long.hashCode(id);
+        }
+    }
 
     /**
      * A trader's changed orders, in version order.

@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * mvn -q -DskipTests package
  * bench="java -Xmx256m -cp server/target/lib/*:router/target/test-classes io.crossvenue.router.archive.OrderStoreBenchmark"
  * $bench fill runs/archive 3000000
+ * $bench sum runs/archive
  * $bench read runs/archive
  * $bench remove runs/archive
  * }</pre>
@@ -50,9 +51,10 @@ public final class OrderStoreBenchmark {
         System.out.printf("opened in %d ms; %s%n", (System.nanoTime() - start) / 1_000_000, memory());
         switch (args[0]) {
             case "fill" -> fill(store, Long.parseLong(args[2]));
+            case "sum" -> sum(store);
             case "read" -> read(store, store.through() / Finished.version(1));
             case "remove" -> remove(store);
-            default -> throw new IllegalArgumentException("use fill, read or remove");
+            default -> throw new IllegalArgumentException("use fill, sum, read or remove");
         }
         System.out.println(memory());
         Runtime.getRuntime().halt(0); // As a kill would, so that the next start has a log to replay.
@@ -116,12 +118,39 @@ public final class OrderStoreBenchmark {
         time("100 of a contract", 50, orders, i -> search(store, "", key(i).contract(), ""));
         time("100 of a pair", 50, orders, i -> search(store, key(i).trader(), key(i).contract(), ""));
         time("all with an id", 50, orders, i -> search(store, "", "", key(i).clientOrderId()));
-        time("report on 2,000", 500, orders, i -> {
-            ExecutionTally tally = new ExecutionTally(new ExecutionQuery(ExecutionQuery.By.VENUE, 0, Long.MAX_VALUE));
-            store.after(Finished.version(i), 2_000).forEach(order -> tally.add(order, store::inVersion));
-        });
+        for (ExecutionQuery.By by : ExecutionQuery.By.values()) {
+            time("all by " + by, 5, orders, i -> report(store, ExecutionQuery.ofAll(by)));
+            time(
+                    "half by " + by,
+                    5,
+                    orders / 2,
+                    i -> report(store, new ExecutionQuery(by, entered(store, i), entered(store, i + orders / 2))));
+        }
         time("export of 1,000", 500, orders, i -> store.after(Finished.version(i), 1_000));
         time("a page for a peer", 500, orders, i -> store.ordersPage(Finished.version(i), Long.MAX_VALUE));
+    }
+
+    private static long entered(OrderStore store, long number) {
+        return store.byNumber(number).createdAtMicros();
+    }
+
+    private static void report(OrderStore store, ExecutionQuery query) {
+        ExecutionTally tally = new ExecutionTally(query);
+        for (long through = 0; through < store.through(); ) {
+            FinishedOrders.Tallied slice = store.tally(query, through, store.through());
+            slice.parts().forEach(tally::add);
+            through = slice.through();
+        }
+    }
+
+    private static void sum(OrderStore store) {
+        time("all, with no sums", 1, 1, i -> report(store, ExecutionQuery.ofAll(ExecutionQuery.By.VENUE)));
+        Cost summing = new Cost();
+        while (store.sumsAreBehind()) {
+            summing.of(() -> store.sumMore(ExecutionSums.RUN_ORDERS));
+        }
+        store.sync();
+        System.out.println("summing: " + summing.each(store.through() / Finished.version(1)));
     }
 
     private static void search(OrderStore store, String trader, String contract, String id) {

@@ -8,14 +8,13 @@ import io.crossvenue.router.archive.FinishedOrders;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
 /** Adds up one slice of the execution report. The archive's reading thread does the work, even for the orders in memory. */
 record ExecutionReads(CommittedLedger committed, OrderLists.Stored archive) {
-    private static final int SLICE = 2_000;
-
     void tally(Caller caller, Call.TallyExecution call) {
         long evicted = committed.evictedThrough();
         OrderImage held = call.last() ? committed.image() : OrderImage.EMPTY;
@@ -28,17 +27,12 @@ record ExecutionReads(CommittedLedger committed, OrderLists.Stored archive) {
         ExecutionQuery query = call.query();
         ExecutionTally tally = new ExecutionTally(query);
         long through = call.afterVersion();
-        boolean more;
+        List<byte[]> parts = new ArrayList<>();
         do {
-            List<Order> slice =
-                    stored.after(stored.skipEnteredOutside(through, query.fromMicros(), query.toMicros()), SLICE);
-            slice.stream()
-                    .filter(order -> order.version() <= evicted)
-                    .forEach(order -> tally.add(order, stored::inVersion));
-            long last = slice.isEmpty() ? evicted : slice.get(slice.size() - 1).version();
-            more = last < evicted;
-            through = Math.max(through, Math.min(last, evicted));
-        } while (more && call.last());
+            FinishedOrders.Tallied slice = stored.tally(query, through, evicted);
+            parts.addAll(slice.parts());
+            through = slice.through();
+        } while (through < evicted && call.last());
 
         Map<Long, Order> finished = new HashMap<>();
         for (Order order : held) {
@@ -51,6 +45,7 @@ record ExecutionReads(CommittedLedger committed, OrderLists.Stored archive) {
                 finished.put(order.version(), order);
             }
         }
-        return new Notice.Tallied(id, tally.packed(), through, more);
+        parts.add(tally.packed());
+        return new Notice.Tallied(id, parts, through, through < evicted);
     }
 }
