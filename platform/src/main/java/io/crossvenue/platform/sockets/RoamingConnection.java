@@ -210,9 +210,11 @@ final class RoamingConnection implements Connection, Connection.Handler {
 
     @Override
     public void moveTo(Loop target, Handler next) {
-        if (thread != null) {
+        // In a rehearsal, all loops are the same one.
+        if (thread != null && !target.equals(loop)) {
             throw new UnsupportedOperationException("a loop with a second thread keeps its connections");
         }
+        stopRoaming();
         socket().moveTo(target, new RoamingConnection(threads, target, next));
     }
 
