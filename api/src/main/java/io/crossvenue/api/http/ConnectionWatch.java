@@ -185,11 +185,6 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     @Override
-    public Intake intake() {
-        return submits.intake;
-    }
-
-    @Override
     public void gone() {
         if (awaited != null) {
             PendingAnswer.abandon(awaited);

@@ -1,6 +1,5 @@
 package io.crossvenue.api.http;
 
-import java.util.ArrayList;
 import static io.crossvenue.api.http.ScriptedFront.ALICE;
 import static io.crossvenue.api.http.TestServer.ORDER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -53,25 +52,6 @@ class QuickSubmitsTest {
         answerBothWays(ORDER);
 
         assertThat(throughGate).containsExactly(true, false);
-    }
-
-    @Test
-    void aCrowdThatMustWaitForItsSlicesIsAnsweredEvenAfterClosingItsSendingSides() throws IOException {
-        CompletableFuture<Boolean> allSent = new CompletableFuture<>();
-        server.loop().execute(allSent::join);
-        List<Socket> crowd = new ArrayList<>();
-        while (crowd.size() < 10 * Intake.SLICE) {
-            Socket client = server.raw(submit(ORDER) + submit(ORDER));
-            client.shutdownOutput();
-            crowd.add(client);
-        }
-        allSent.complete(true);
-
-        for (Socket client : crowd) {
-            try (client) {
-                assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII).split("HTTP/1.1 201 ", -1)).hasSize(3);
-            }
-        }
     }
 
     @Test

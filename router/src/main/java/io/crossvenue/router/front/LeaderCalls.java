@@ -50,18 +50,16 @@ final class LeaderCalls {
         final CallEnvelope envelope;
         final byte[] frame;
         final long sinceNs;
-        final long arrivedNs;
         final Function<Notice, T> result;
         final CompletableFuture<T> answer = new PendingAnswer<>(() -> abandon(this));
 
         /** Attempts that a leader may have acted on. */
         int unanswered;
 
-        Pending(CallEnvelope envelope, long sinceNs, long waitedNs, Function<Notice, T> result) {
+        Pending(CallEnvelope envelope, long sinceNs, Function<Notice, T> result) {
             this.envelope = envelope;
             frame = CallEncoder.encode(envelope);
             this.sinceNs = sinceNs;
-            arrivedNs = sinceNs - waitedNs;
             this.result = result;
         }
 
@@ -98,11 +96,6 @@ final class LeaderCalls {
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Timing timing, Function<Notice, T> result) {
-        return call(by, call, timing, 0, result);
-    }
-
-    /** @param waitedNs for this thread, which shows an overload as any other wait does */
-    <T> CompletableFuture<T> call(String by, Call call, Timing timing, long waitedNs, Function<Notice, T> result) {
         long nowNs = loop.nowNs();
         CallEnvelope envelope = new CallEnvelope(
                 links.nextId(),
@@ -124,7 +117,7 @@ final class LeaderCalls {
                 turnAway(submit, refused::completeExceptionally);
                 return refused;
             }
-            sent = new Pending<>(envelope, nowNs, waitedNs, result);
+            sent = new Pending<>(envelope, nowNs, result);
         } catch (Refusal invalid) {
             return CompletableFuture.failedFuture(invalid);
         }
@@ -232,9 +225,9 @@ final class LeaderCalls {
         }
         long nowNs = loop.nowNs();
         if (madeOrder) {
-            throttle.taken(nowNs - call.arrivedNs, submits, nowNs);
+            throttle.taken(nowNs - call.sinceNs, submits, nowNs);
         } else {
-            throttle.madeNoOrder(nowNs - call.arrivedNs, submits, nowNs);
+            throttle.madeNoOrder(nowNs - call.sinceNs, submits, nowNs);
         }
     }
 
