@@ -82,6 +82,17 @@ class IdleOrdersTest {
     }
 
     @Test
+    void aReportThatWasHeldUpDoesNotPutOffTheQueryForALostFill() {
+        shard.restOnA();
+        shard.waitMillis(1_900);
+
+        shard.a.reports(WORKING, 0);
+        shard.waitMillis(400);
+
+        assertThat(shard.a.queried).contains(shard.a.child().childId());
+    }
+
+    @Test
     void aLevelThatShowsLessThanAChildIsNoticedHoweverManyOtherLevelsHaveChanged() {
         shard.restOnA();
         for (int price = 1; price < 5_000; price++) {
