@@ -94,12 +94,6 @@ public final class ChildPlanner {
         if (hoped.isEmpty() || !better(hoped, sure, terms)) {
             return Round.of(sure);
         }
-        List<Offer> doubted = Planner.without(hoped, sure);
-        if (doubted.size() == 1 && Offer.size(hoped) == Offer.size(sure)
-                && Planner.without(sure, hoped).stream().allMatch(leg -> leg.book().equals(doubted.get(0).book()))) {
-            // The child for the dearer size takes the cheaper size first, if it is there.
-            return Round.of(sure);
-        }
         List<Offer> legs = Planner.split(sure, terms.side(), Planner.sharedSize(sure, hoped)).stream()
                 .filter(leg -> !tooSmall(leg))
                 .toList();
