@@ -31,7 +31,7 @@ public interface QueryTiming {
         if (spareNs == NO_HURRY) {
             return Math.max(soonest, Math.min(2 * usual, UNHURRIED_MAX_NS));
         }
-        return Math.max(soonest, Math.min(usual * 5 / 4, spareNs - usual));
+        return Math.max(soonest, spareNs < 0 ? usual : Math.min(usual * 5 / 4, spareNs - usual));
     }
 
     /** From one query until the next, whether or not it has been answered. */
