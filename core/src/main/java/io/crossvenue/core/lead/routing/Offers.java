@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What each book offers one order: other firms' free size, within its limit, on the venues that it can use or wait for. */
 final class Offers {
     /** A broken feed is expected back for this long after its last batch. */
-    private static final long FEED_EXPECTED_MICROS = 900_000;
+    private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
     final VenueCaps caps;
     private final Liquidity liquidity;
