@@ -51,7 +51,7 @@ final class FeedReader {
         this.venue = venue;
         this.source = source;
         loop = feeds.loop;
-        silentChecks = (int) (4 * source.pace().feedSilence().toNanos() / CHECK_NS);
+        silentChecks = (int) (source.pace().feedSilence().toNanos() / CHECK_NS);
         firstRedialNs = Math.max(REDIAL_NS, source.pace().redialLeast().toNanos());
         redialNs = firstRedialNs;
         current = new Connection(1);
