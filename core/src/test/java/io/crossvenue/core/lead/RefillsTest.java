@@ -54,6 +54,13 @@ class RefillsTest {
     }
 
     @Test
+    void oneHugeOrderDoesNotEndEveryonesWaits() {
+        lifeMillis(sweep(1_000_000, 1_000_000, 9_900));
+
+        assertThat(lifeMillis(sweep(1_250, 30_000, 5_200))).isGreaterThan(50);
+    }
+
+    @Test
     void farVenuesLengthenTheWait() {
         learnThatATripToATakes200Millis();
 

@@ -192,6 +192,13 @@ public final class Liquidity {
         return known;
     }
 
+    /** The same, without the claims that the feed has caught up with. */
+    public OwnBook current(Book book) {
+        OwnBook ours = own(book);
+        ours.expireClaims(book.feed());
+        return ours;
+    }
+
     public Gateway gateway(String venue) {
         return gateways.apply(venue);
     }
@@ -262,8 +269,7 @@ public final class Liquidity {
             for (int rank = 0;
                     shown < size && rank < ladder.depth() && mayBeWithinLimit(book, order.terms(), ladder.price(rank));
                     rank++) {
-                own(book).expireClaims(book.feed());
-                shown += own(book).freeSize(taker, ladder.price(rank), ladder.size(rank));
+                shown += current(book).freeSize(taker, ladder.price(rank), ladder.size(rank));
             }
         }
         return shown >= size;
@@ -292,8 +298,7 @@ public final class Liquidity {
     /** Whether some feed has yet to show what the desk's children on this side did to its book. */
     public boolean awaitsFeeds(Order order) {
         for (Book book : books(order)) {
-            own(book).expireClaims(book.feed());
-            if (own(book).hasClaims(order.terms().yesSide())) {
+            if (current(book).hasClaims(order.terms().yesSide())) {
                 return true;
             }
         }
@@ -338,17 +343,10 @@ public final class Liquidity {
 
     /** Claims size for an order that cannot send its child yet. Only an order with nothing else to take waits behind it. */
     public void holdWhileWaiting(String owner, Order order, Offer leg) {
-        eachLevel(
-                order,
-                leg,
-                (price, size) -> own(leg.book()).hold(owner, order.terms().yesSide(), price, size));
-    }
-
-    private void eachLevel(Order order, Offer taken, BiConsumer<Integer, Long> claim) {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
-            for (Level level : taken.levels()) {
-                claim.accept(terms.outcome().price(level.price(), Outcome.YES), level.size());
+            for (Level level : leg.levels()) {
+                own(leg.book()).hold(owner, terms.yesSide(), terms.outcome().price(level.price(), Outcome.YES), level.size());
             }
         }
     }

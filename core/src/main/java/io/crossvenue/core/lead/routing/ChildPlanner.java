@@ -11,8 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns offers into one round of children, by net price alone. Each child is aimed at exactly the size that it wants. */
-public final class ChildPlanner {
-    private final Tactics tactics;
+public record ChildPlanner(Tactics tactics) {
 
     /**
      * @param legs those that are best however the doubts turn out
@@ -40,10 +39,6 @@ public final class ChildPlanner {
                     : new Round(
                             now, waiting, stillHoped, Planner.split(Planner.without(fallback, bought), side, waiting));
         }
-    }
-
-    public ChildPlanner(Tactics tactics) {
-        this.tactics = tactics;
     }
 
     /** A venue whose part is under its least size gets that size or nothing, whichever is better for the order. */

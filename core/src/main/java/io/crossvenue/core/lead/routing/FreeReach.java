@@ -83,7 +83,7 @@ record FreeReach(Liquidity liquidity, VenueCaps caps) {
                 long taken = leg == null
                         ? 0
                         : leg.sizeAt(Outcome.YES.price(price, taker.terms().outcome()));
-                if (liquidity.own(book).unaimedAtMost(side, price, ladder.size(rank)) > taken) {
+                if (liquidity.current(book).unaimedAtMost(side, price, ladder.size(rank)) > taken) {
                     cheapest = Math.min(cheapest, liquidity.netCost(book, side, price));
                     break;
                 }

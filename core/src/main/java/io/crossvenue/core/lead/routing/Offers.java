@@ -182,8 +182,7 @@ final class Offers {
     /** If not, none of the size within the order's limit is in doubt. */
     boolean mayHaveDoubts(Taker taker) {
         for (Book book : books(taker)) {
-            OwnBook ours = liquidity.own(book);
-            ours.expireClaims(book.feed());
+            OwnBook ours = liquidity.current(book);
             boolean contested = ours.meets(taker.side(), taker.terms().yesLimit()) && ours.takingSize(taker.side()) > 0;
             if (justBroke(book)
                     || ((ours.mayHaveDoubts(taker.side()) || contested)
@@ -219,8 +218,7 @@ final class Offers {
 
     /** Whether the book has free size for these terms, whoever's order is in the way and whatever an order has missed there. */
     boolean hasAny(Book book, Terms terms) {
-        OwnBook ours = liquidity.own(book);
-        ours.expireClaims(book.feed());
+        OwnBook ours = liquidity.current(book);
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
         return Offer.of(book, liquidity.rules(book), terms, terms.size(), anyPrice(terms.yesSide()), free) != null;
     }
@@ -233,8 +231,7 @@ final class Offers {
 
     private Offer.FreeSize free(Taker taker, Book book, boolean withDoubts) {
         Side side = taker.side();
-        OwnBook ours = liquidity.own(book);
-        ours.expireClaims(book.feed());
+        OwnBook ours = liquidity.current(book);
         long missedThrough = taker.missedThrough(book);
         boolean mayDoubt = mayDoubt(taker, book);
         return (price, shown) -> {

@@ -21,14 +21,10 @@ import java.util.Map;
  * Gives up contracts that an order would have to wait for, in exchange for dearer ones that it can have at once. Each
  * costs at most the order's {@code payForSpeed} more than the one that it replaces, and the order never fills less.
  */
-final class PayForSpeed {
+record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, ChildPlanner splitter) {
     /** A venue is slow if its answer takes this much longer than twice the quickest one's. Less is worth nobody's money. */
     private static final long SLOWER_NS = 25 * Time.MILLIS;
 
-    private final Proposals proposals;
-    private final Liquidity liquidity;
-    private final Offers offers;
-    private final ChildPlanner splitter;
 
     /**
      * @param bought the dearer size
@@ -40,13 +36,6 @@ final class PayForSpeed {
     }
 
     private record Part(Book book, long costMicros, long size) {}
-
-    PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, ChildPlanner splitter) {
-        this.proposals = proposals;
-        this.liquidity = liquidity;
-        this.offers = offers;
-        this.splitter = splitter;
-    }
 
     /** @param round what the order would do if it paid nothing */
     Swap swap(Taker taker, List<Offer> sure, ChildPlanner.Round round) {

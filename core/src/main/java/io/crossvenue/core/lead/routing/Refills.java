@@ -36,6 +36,9 @@ final class Refills {
     private static final int GUESS_ORDERS = 100;
     private static final int ORDERS_REMEMBERED = 5_000;
 
+    /** One huge order counts as no more than so many usual ones, or it would shorten every wait for long afterwards. */
+    private static final int ORDERS_EACH_MAX = 50;
+
     /** However large the desk's orders are, a win of a few times this much is always worth a wait. */
     private static final double WORTH_MAX_MICROS = 200e6;
 
@@ -183,7 +186,7 @@ final class Refills {
         if (order.terms().immediate() && order.filled() > 0) {
             ordersSeen = Math.min(ORDERS_REMEMBERED, ordersSeen + 1);
             double worthMicros = (double) Sizes.totalMicros(worthEachMicros(order), order.filled());
-            usualWorthMicros += (worthMicros - usualWorthMicros) / ordersSeen;
+            usualWorthMicros += (Math.min(worthMicros, ORDERS_EACH_MAX * usualWorthMicros) - usualWorthMicros) / ordersSeen;
         }
     }
 

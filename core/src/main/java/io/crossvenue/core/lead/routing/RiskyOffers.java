@@ -16,12 +16,7 @@ import java.util.OptionalLong;
  * what the others cannot fill. An offer that has given no cause for doubt is not among them, since no order pays more
  * only to be safe.
  */
-final class RiskyOffers {
-    private final Liquidity liquidity;
-
-    RiskyOffers(Liquidity liquidity) {
-        this.liquidity = liquidity;
-    }
+record RiskyOffers(Liquidity liquidity) {
 
     /** Whether the market has moved so far while the order waited that as much again would leave it nothing. */
     boolean runsAway(Taker taker, List<Offer> offers) {

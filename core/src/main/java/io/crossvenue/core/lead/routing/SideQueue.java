@@ -182,7 +182,7 @@ final class SideQueue {
             return 0;
         }
         long shown = at.book.side(side.opposite()).sizeAt(at.price);
-        return Math.min(shown, ours(at.book).freeSize(side, at.price, shown + those.claimed));
+        return Math.min(shown, liquidity.current(at.book).freeSize(side, at.price, shown + those.claimed));
     }
 
     /** The levels with free size that costs less than this, on the venues that can take a child. */
@@ -191,7 +191,7 @@ final class SideQueue {
         for (Book book : liquidity.books(contract)) {
             Ladder ladder = book.side(side.opposite());
             for (int rank = 0; rank < ladder.depth() && netCost(book, ladder.price(rank)) < costToBeat; rank++) {
-                long free = ours(book).freeSize(side, ladder.price(rank), ladder.size(rank));
+                long free = liquidity.current(book).freeSize(side, ladder.price(rank), ladder.size(rank));
                 if (free > 0 && liquidity.ready(book)) {
                     openings.add(opening(book, ladder.price(rank), free));
                 }
@@ -204,13 +204,7 @@ final class SideQueue {
         return new Opening(
                 book,
                 price,
-                size < liquidity.rules(book).minTakingSize() || ours(book).meets(side, price));
-    }
-
-    private OwnBook ours(Book book) {
-        OwnBook ours = liquidity.own(book);
-        ours.expireClaims(book.feed());
-        return ours;
+                size < liquidity.rules(book).minTakingSize() || liquidity.current(book).meets(side, price));
     }
 
     private void index(Waiter waiter, long costToBeat) {

@@ -19,17 +19,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the size within an order's limit that a round cannot use, and says why. */
-final class UnusedSize {
-
-    private final Liquidity liquidity;
-    private final Offers offers;
-
-    UnusedSize(Liquidity liquidity, Offers offers) {
-        this.offers = offers;
-
-        this.liquidity = liquidity;
-    }
-
+record UnusedSize(Liquidity liquidity, Offers offers) {
     /** What the plan cannot use, and then what it gives up for speed, and what it waits for. */
     List<PassedOver> levels(TakingPlan plan) {
         List<PassedOver> levels = levels(plan.choice, plan.legs());
@@ -78,8 +68,7 @@ final class UnusedSize {
         Terms terms = taker.terms();
         Side side = taker.side();
         Ladder ladder = book.side(side.opposite());
-        OwnBook ours = liquidity.own(book);
-        ours.expireClaims(book.feed());
+        OwnBook ours = liquidity.current(book);
         Why ofVenue = ruledOut(taker, book);
         Map<Why, PassedOver> found = new LinkedHashMap<>(0);
         boolean passesOwn = offer != null && !offers.inTheWay(taker, offer).isEmpty();
