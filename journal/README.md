@@ -14,6 +14,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [One plan, in steps](plan-in-steps.md)
 - [Firm claims](firm-claims.md)
 - [Waiting for refills](waiting-for-refills.md)
+- [Reaching past a leg](free-reach.md)
 - [Prices that run away](running-prices.md)
 - [Paying for speed](paying-for-speed.md)
 - [Holds and claims in the audit's price check](holds-in-the-audit.md)

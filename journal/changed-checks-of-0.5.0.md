@@ -212,6 +212,15 @@ Another model-run reviewer, who wrote none of these changes, compared 761e8908 w
 | `lab.load` | It writes requests as bytes, once they have a connection. | Cheaper, and no kinder. It sends the same headers and bodies, and its timing, patience and repeats are unchanged. |
 | The JVM options of the load and the venues | Their hot code is optimised, and the load's compilers are no longer niced. | Cheaper, and no kinder. No older scenario's settings changed. Where all share the cores, part of a gain over 0.4.0 is theirs, and not the routers'. |
 
+## Refills
+
+No second reviewer has read these yet.
+
+| Test | What changed |
+|---|---|
+| `RefillsTest` | Its times follow the new rule, which has no cap. One case finds 2,500 where it found 5,000, so that its time is still up within the test. |
+| `ReasonsTest`, a standing order that keeps finding a little size | Each refill is given 30 ms for 2, since small pieces are now gathered. Its assertions are the same. |
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

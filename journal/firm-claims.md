@@ -60,6 +60,25 @@ Seeds 0 to 9,999 then passed, and three of the next 10,000 did not.
 | 11289, 14390 | The order's own child left its spare size, which the order mistook for a refill that came too late. | A level with spare size does not count as emptied. |
 | 12477 | Colleagues had to step aside on either venue. That was free on the first one tried, and cost 2 cents a child on the cheaper one. | It is also free where it spares another venue's colleagues. |
 
-## What it costs
-**A standing book may have lost price.** In a small copy of `standing-book` with a jump on every contract, three paired seeds took the p99 from 1,519 to 150 ms and gained 2.8 points of `orderFillShare`.
-But they lost 7.6% of surplus, with a standard error of 5.8, and 1.4 points of `fillShare`. The cause was not traced, and `standing-book` itself was not compared.
+## Claims that outlasted their children
+Two of twelve seeds of `price-run` failed `price-passed-over` on its farthest venue. In both, a child's report was late, and the level had been refilled meanwhile.
+
+- A claim stood for two usual round trips. It now lapses after one and a quarter. If the child is only slow, a later order then misses, which costs time and no price.
+- A miss that only a query found was dated by the end of that claim, so it hid size that had come since. It is now dated by one usual trip.
+
+Both seeds pass now, but on another course, so `SharedLevelTest` has a case for each.
+
+## Surplus that 0.4.0 won by being stuck
+A small copy of `standing-book`, with a jump on every contract, had lost 7.6 ± 5.8% of surplus over three seeds. We suspected the bound on doubts. The records show another cause.
+In 0.4.0, orders waited a second or more for colleagues, and the jump of 8 cents fell within those waits. A stuck seller gained the whole jump, and a stuck buyer lost only its surplus.
+These pairs had [nearly the same books](waiting-for-refills.md#a-wait-with-no-cap-in-the-desks-own-units).
+
+| Seed | Change of surplus, % | Orders that 0.4.0 had open at the jump | Their part | The other 5,200 or so |
+|---|--:|--:|--:|--:|
+| 41001 | -1.6 | 58, of which 55 sold | -1.9 | +0.4 |
+| 41002 | -3.2 | 83, of which 75 sold | -5.0 | +1.8 |
+| 41003 | +6.7 | 42, of which 15 sold | +4.4 | +2.3 |
+
+`big-night` shows the same on a larger scale. In its first rush 0.4.0 keeps about 10,000 buys waiting for up to 4.5 s, which is a free option on a price that moves many times a second.
+Where the price fell, single orders saved 11 cents a contract. Two of four seeds lost 13.9 and 25.3% of surplus against 0.4.0, of which 12.3 and 24.4 were on orders that it took over a second to end.
+No router that ends orders within 100 ms can match that. A trader who wants the option can ask for it with `workForMs`, but then gets the first price within the limit, and not the later one.

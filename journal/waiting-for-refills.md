@@ -62,3 +62,16 @@ Each has 400 contracts and 300 orders a second, and two seeds.
 
 The last two led to changes. Large orders that waited long took refills from small ones, so the mean now counts up to $200. And far venues use up a wait with their first trips, so the unit of time is at least ten round trips.
 The multiple became six, to leave a margin for real processes. It is a choice of how much time a cent is worth, which nothing can measure.
+With six, the four seeds' p99.9 was 363 to 606 ms, so it is now seven.
+
+Large orders that find little on a busy contract still end at once, and 0.4.0 often filled them when the price came back: one of 40,044 got 1,280 in a real run. We replayed rules on the records of four runs in which every remainder waited.
+For the same share of orders over 500 ms, expecting colleagues' takes or a third of the remainder each won about 0.25 points. The second waits on quiet contracts too, where nothing comes, and neither was built.
+
+## Refills that cost no time
+On `price-run`, an order's time for refills was often up while a child was still out on a venue 140 ms away. It now takes refills wherever the answer will come before that child's.
+Over six seeds that added 0.8 points of `fillShare` and 0.5 of `orderFillShare`, and the p99 went from 543 to 518 ms.
+
+## Small pieces
+In a real run of `desk-peak`, 0.20 children for each parent went back to a venue for under half a per cent of their order, and 0.26 went while the last one there was unanswered.
+An order that goes on anyway now holds a small piece until a few trips after its last child there. With pieces under a tenth of what it lacks, children fell from 2.43 to 2.17 for each parent, at the same p99 and surplus. It cost 0.2 points of `orderFillShare`, since later orders pass the held size.
+With a fifth, and with standing orders that return to their places sooner, it is 2.13. We did not try leaving small pieces out altogether: a level that is small by nature would then never be taken again.

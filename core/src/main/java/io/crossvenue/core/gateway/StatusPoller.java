@@ -172,7 +172,8 @@ final class StatusPoller {
     /** The venue has told of the child, which the ledger now holds like this. */
     void heard(ChildWatch watch, Child child, boolean answer) {
         boolean justArrived = !watch.acknowledged;
-        boolean known = !answer && watch.quiet() && child.filled() == watch.filled && child.itemised() == child.filled();
+        boolean known =
+                !answer && watch.quiet() && child.filled() == watch.filled && child.itemised() == child.filled();
         watch.follow(child);
         if (known && watch.quiet() && watch.heardNs - logonNs >= 0) {
             return; // The report may have been held up, so it does not show that no later one was lost.

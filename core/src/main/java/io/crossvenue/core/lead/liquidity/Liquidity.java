@@ -31,7 +31,6 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -346,7 +345,8 @@ public final class Liquidity {
         Terms terms = order.terms();
         if (tactics.respectsClaims()) {
             for (Level level : leg.levels()) {
-                own(leg.book()).hold(owner, terms.yesSide(), terms.outcome().price(level.price(), Outcome.YES), level.size());
+                own(leg.book())
+                        .hold(owner, terms.yesSide(), terms.outcome().price(level.price(), Outcome.YES), level.size());
             }
         }
     }

@@ -25,7 +25,6 @@ record PayForSpeed(Proposals proposals, Liquidity liquidity, Offers offers, Chil
     /** A venue is slow if its answer takes this much longer than twice the quickest one's. Less is worth nobody's money. */
     private static final long SLOWER_NS = 25 * Time.MILLIS;
 
-
     /**
      * @param bought the dearer size
      * @param givenUp the size that it replaces

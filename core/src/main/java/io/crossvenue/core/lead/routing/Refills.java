@@ -186,7 +186,8 @@ final class Refills {
         if (order.terms().immediate() && order.filled() > 0) {
             ordersSeen = Math.min(ORDERS_REMEMBERED, ordersSeen + 1);
             double worthMicros = (double) Sizes.totalMicros(worthEachMicros(order), order.filled());
-            usualWorthMicros += (Math.min(worthMicros, ORDERS_EACH_MAX * usualWorthMicros) - usualWorthMicros) / ordersSeen;
+            usualWorthMicros +=
+                    (Math.min(worthMicros, ORDERS_EACH_MAX * usualWorthMicros) - usualWorthMicros) / ordersSeen;
         }
     }
 

@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
-import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
@@ -204,7 +203,8 @@ final class SideQueue {
         return new Opening(
                 book,
                 price,
-                size < liquidity.rules(book).minTakingSize() || liquidity.current(book).meets(side, price));
+                size < liquidity.rules(book).minTakingSize()
+                        || liquidity.current(book).meets(side, price));
     }
 
     private void index(Waiter waiter, long costToBeat) {
