@@ -72,7 +72,6 @@ class RoamingSocketsTest {
         fillTheShard();
 
         shardLoop.execute(() -> {
-            shard.connection.resetOnClose();
             shard.say("logout");
             shard.connection.close();
         });
@@ -83,20 +82,18 @@ class RoamingSocketsTest {
     }
 
     @Test
-    void aChildThatIsHeldUpBetweenTheThreadsIsNeverWrittenAndNorIsAnythingAfterIt() {
+    void aConnectionThatMustDeliverNothingLateIsWrittenByItsOwnLoopHoweverFull() {
+        shardLoop.execute(shard.connection::resetOnClose);
         fillTheShard();
+
         shardLoop.execute(() -> {
-            shard.connection.resetOnClose();
             shard.say("child");
             shard.connection.flush();
             router.pauseFor(Duration.ofMillis(300));
-            shardLoop.schedule(0, () -> shard.say("query"));
         });
+        runFor(10);
 
-        runFor(1_000);
-
-        assertThat(venue.heard()).isEmpty();
-        assertThat(shard.closed).isNotNull();
+        assertThat(venue.heard()).isEqualTo("child");
     }
 
     private void fillTheShard() {

@@ -45,7 +45,6 @@ class CampaignTest {
      *   <li>{@code PLACEMENT_UNPROVEN}: It needs a restore while most other routers are silent. See
      *       {@code MoveTest.routersRestoredFromBeforeAMoveWaitForWordFromTheOthers}.
      *   <li>{@code REPEATS_DISMISSED}: A seed's burst seldom outlasts its repeats. See {@code FloodTest}.
-     *   <li>{@code LATE_WRITE_DROPPED}: A pause must strike between a shard's two threads. See {@code RoamingSocketsTest}.
      *   <li>{@code ADAPTER_THREW}: The built-in adapter throws nothing. See {@code AdapterFaultsTest}.
      * </ul>
      */
@@ -65,7 +64,6 @@ class CampaignTest {
             "RouterEvent.REPEATS_DISMISSED",
             "RouterEvent.VENUE_SESSION_UNSTEADY",
             "RoutingEvent.SUCCESSORS_CHILD_HEARD_OF",
-            "SocketEvent.LATE_WRITE_DROPPED",
             "VenueBranch.RATE_LIMITED",
             "RoutingEvent.RATE_LIMITED",
             "VenueBranch.SELF_TRADE");

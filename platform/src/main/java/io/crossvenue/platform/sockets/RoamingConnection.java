@@ -15,11 +15,6 @@ import org.jspecify.annotations.Nullable;
  * the socket is at home, and then passes every call straight on.
  */
 final class RoamingConnection implements Connection, Connection.Handler {
-    /**
-     * A connection that {@linkplain #resetOnClose must deliver nothing late} closes rather than write bytes that have waited
-     * this long between the threads. Their sender checked its deadlines when it flushed them.
-     */
-    static final long WRITE_WITHIN_NS = 200_000_000;
 
     private static final int FIRST_BUFFER_BYTES = 1_024;
 
@@ -46,7 +41,7 @@ final class RoamingConnection implements Connection, Connection.Handler {
     private boolean mayHaveUnread;
 
     private boolean paused;
-    private boolean neverLate;
+
     private boolean closedHere;
     private boolean closeReported;
 
@@ -159,23 +154,17 @@ final class RoamingConnection implements Connection, Connection.Handler {
         if (gathered != null) {
             ByteBuffer bytes = gathered.flip();
             gathered = null;
-            long flushedNs = loop.nowNs();
-            long withinNs = neverLate ? WRITE_WITHIN_NS : Long.MAX_VALUE;
+
             unwrittenBytes.addAndGet(bytes.remaining());
-            withSocket(() -> write(bytes, loop.nowNs() - flushedNs <= withinNs));
+            withSocket(() -> write(bytes));
         }
     }
 
     /** Runs on the thread that has the socket. */
-    private void write(ByteBuffer bytes, boolean inTime) {
+    private void write(ByteBuffer bytes) {
         int size = bytes.remaining();
-        if (inTime) {
-            socket().send(bytes);
-            socket().flush();
-        } else {
-            Objects.requireNonNull(thread).count(SocketEvent.LATE_WRITE_DROPPED);
-            socket().close();
-        }
+        socket().send(bytes);
+        socket().flush();
         noteBacklog();
         unwrittenBytes.addAndGet(-size);
     }
@@ -229,9 +218,13 @@ final class RoamingConnection implements Connection, Connection.Handler {
         }
     }
 
+    /**
+     * Such a connection must deliver nothing late, so it stays at home. The thread that checks a child's deadline and its own
+     * lead is then the one that writes the child. Call it as the connection opens.
+     */
     @Override
     public void resetOnClose() {
-        neverLate = true;
+        stopRoaming();
         withSocket(socket()::resetOnClose);
     }
 
