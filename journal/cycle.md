@@ -56,4 +56,4 @@ The final code still holds other news for 3 ms. If the needed follower stalls, o
 | Its p50 / p99 to done, ms | 31 / 152 | 20 / 109 |
 | `failover`: ms without an acknowledgement; without a child | 245; 268 | 292; 409 |
 
-On such a machine a commit outlasts the cycle, so a leader always awaits one and never rests, where it used to nap. That may be why the shards cost more at 6,000. A short rest during commits is the next thing to try.
+On such a machine a commit outlasts the cycle, so a leader always awaits one and never rests, where it used to nap. That may be why the shards cost more at 6,000. A short rest during commits [saved nothing](second-thread.md#measured).

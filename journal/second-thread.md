@@ -1,37 +1,56 @@
 # A second thread for a leader
 
 ## The problem
-One thread does all of a leader's work, so it limits a shard. Under a flood its time went as follows:
+One thread does all of a leader's work, so it limits a shard. These are shares of that thread when it was full, from one sampled profile of each.
 
-| Work | Share |
-|---|--:|
-| Admitting and planning, with the first application of each command | 21% |
-| Judging reports | 12% |
-| Venues' sockets and FIX | About 18% |
-| The committed ledger | 8% |
-| Fronts' links | About 6% |
-| Shedding orders | 7% |
-| Raft, encoding entries, and looking keys up in the archive | About 10% |
+| Work | `order-path` on one shard | `standing-book` |
+|---|--:|--:|
+| Admitting and planning | 25% | Over 30% |
+| Judging reports, with their first application | 15% | About 15% |
+| The committed ledger | 11% | About 8% |
+| System calls on sockets | 12% | 9% |
+| FIX and the other codecs | About 9% | Not counted |
+
+No method of our own had over 2% by itself. The same commands cost several times what they do in `LedgerBenchmark`, which suggests that much of the time is waiting for memory.
 
 ## Options
 | Option | Verdict |
 |---|---|
-| Split between the two ledgers | Not built. The leader's handlers read the committed ledger and the archive throughout, and the simulator finds no data races. It would move about a tenth more than the next. |
-| Move the feeds, the venues' sessions and the fronts' links | Built as `c63767d0`, and reverted. Only immutable messages cross. |
-| Move only the sockets, under the adapters | Not built. It keeps every rule, and would move about a tenth. |
+| Split between the two ledgers | Not built. It would move about a fifth. The leader's handlers read the committed ledger and the archive throughout, the two ledgers extend the same `GrowingList`s, and the simulator finds no data races. |
+| Give Raft a thread | Not built. Without its system calls it is a few percent. |
+| Move the feeds, the venues' adapters and the fronts' links for good | Built as `c63767d0`, and reverted. It took the thread from about 310 to 220 µs a parent. But the planner asks an adapter for fences as it plans, and at the desk's peak the second threads took 655 µs a parent. |
+| Move every socket, while the thread is full | Built as `176455b5`. It broke a rule about children: see below. |
+| **Move every socket but the order sessions', while the thread is full** | Chosen. |
+
+Only bytes cross, so every handler stays on the shard's thread and needs no lock. The second thread reads at most about 64 KiB ahead on each socket, and what waits to be written counts in the sender's backlog.
+The sockets leave when the thread has computed for 80% of 100 ms, and return after a second below 55%. A shard with room pays for no second wake-up. Half of a campaign's seeds move them, and half of those keep moving them.
 
 ## Measured
-One shard was offered 10,000 orders a second on twelve cores, one run each, side by side on one busy machine. Both refused many, and both audits were clean.
+One shard took 2,600 orders a second of `big-night`'s traffic on 14 cores of a busy host, which kept its thread about 90% full. The settings changed every 3 s within one run, whose audit was clean.
+Each row is the mean of four windows of 2 s, and of three in the last. CPU is in µs a parent, and the total is of all three routers' shard, socket, log and API threads.
 
-| | The leader's thread, µs for each parent served | Refused | To done, p50 / p99 ms |
-|---|--:|--:|--:|
-| One thread | 299 to 319 | 274,064 | 84 / 177 |
-| Two | 214 to 224, and 92 on the second threads | 195,894 | 61 / 130 |
+| Sockets moved | Other change | Leader's thread | Second thread | Total | To an acknowledgement, p50 / p99 ms |
+|---|---|--:|--:|--:|--:|
+| None | | 352 | 0 | 1,320 | 5.8 / 48 |
+| All | | 337 | 157 | 1,501 | 3.0 / 10 |
+| None | A cycle of 1.5 ms, for 0.6 | 362 | 0 | 1,195 | 6.5 / 24 |
+| All | The same | 331 | 147 | 1,373 | 3.9 / 8 |
+| None | Rests of 0.25 ms during commits | 350 | 0 | 1,302 | 5.4 / 27 |
+| All | The same | 347 | 158 | 1,556 | 3.6 / 13 |
 
-At the desk's peak the three routers' second threads took 655 µs a parent, and the leader's first still took 1,010 to 1,170. That run had no partner on an equally quiet host, so the net cost is not known.
+We expected the leader's thread to fall by the system calls' share. It hardly fell, since it spent the time on more and smaller turns. What the second thread buys is a shorter queue, for 14% more CPU.
+The longer cycle saved 9% for under a millisecond, so [the cycle](cycle.md) now reaches its full length at 4,000 orders a second, and not 8,000. Rests during commits saved nothing.
 
-## Why it is not in the product
-It takes about 30% off the leader's thread, so it is worth finishing. Two things are missing, and safety rests on both:
+**One shard is still far from 10,000 parents a second.** On that host, before the second thread, `order-path` held 4,000, and took only 2,700 when it was offered more. The rest of the thread is decisions and ledgers, which only a split by contract could share out.
 
-- `VenueConnection.fence` is a question that the planner asks the adapter while it plans. Across threads, the adapter would have to publish its fences ahead.
-- `MeteredNetwork` bounds the time that reports take of a turn, and stops reading when the leader is behind. The prototype's mailbox has no bound, and `ReportBacklog` does not see it.
+## A rush
+One shard was given `big-night`'s hot share: 2,100 orders a second, and 10,000 more on one contract within 5 s. It refused 3,975 and 2,199 in two runs, although the p99 to an acknowledgement was 0.8 s.
+`OrderQueue` called any rush a flood after 3 s, and then refused its whole queue. It now bears a rush for up to 10 s while its orders can be let in before they time out, and other contracts' orders pass them.
+The next run, with another seed, refused none, and had a p99 to done of 1.2 s. That is waiting in place of refusing, and adds no capacity.
+
+## What went wrong
+- **Children crossed the threads at first.** One could then leave after its deadline, so bytes that had waited 200 ms were dropped with their connection. But a dropped child looks sent.
+  With the second thread forced on two cores and two Kalshi venues, a model-run tester had 73 of 2,460 orders paused for an operator, and none without it. Order sessions now stay.
+- **A move took two trips through the full thread's queue of tasks,** and nothing was written meanwhile. Behind a queue of 40 ms, flushed bytes waited 95 ms. The socket now stays in use until the task that hands it over.
+- **Moving a socket with unwritten bytes broke its TLS engine** in a test on real sockets, probably because Netty's old loop goes on writing. Only an idle socket moves, and thousands of moves have passed since.
+- **The rehearsal failed,** since all of its loops are one, and a loop with a second thread gave no connection away.

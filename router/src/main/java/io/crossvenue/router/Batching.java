@@ -21,7 +21,7 @@ public record Batching(
         long endHoldMaxNs,
         SocketThreads.Rule sockets) {
     public static final Batching DEFAULT =
-            new Batching(1_200, 8_000, 3_000_000, 3, 3_000_000, SocketThreads.Rule.DEFAULT);
+            new Batching(1_200, 4_000, 3_000_000, 3, 3_000_000, SocketThreads.Rule.DEFAULT);
 
     public Batching {
         if (quietPerSec >= busyPerSec || cycleMaxNs < 0 || turnsInCycle < 1 || endHoldMaxNs < 0) {

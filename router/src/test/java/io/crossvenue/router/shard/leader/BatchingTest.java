@@ -33,7 +33,7 @@ class BatchingTest {
     @Test
     void theCycleGrowsWithTheLoadAndGoesWithIt() {
         trade(3_000, 2_000);
-        assertThat(load.cycleNs()).isBetween(1L, Batching.DEFAULT.cycleMaxNs() / 2);
+        assertThat(load.cycleNs()).isBetween(1_900_000L, 2_000_000L);
         trade(20_000, 500);
         assertThat(load.cycleNs()).isEqualTo(Batching.DEFAULT.cycleMaxNs());
         trade(0, 700);
