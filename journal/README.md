@@ -129,6 +129,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Floods that fed themselves](floods.md)
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
 - [Levelling off past the limit](levelling-off.md)
+- [Storms of moving traders](storms-of-moves.md)
 - [Mass expiries, kill switches and floods of fills](large-jobs.md)
 - [The rival: a PostgreSQL outbox](outbox.md)
 - [Overload](overload.md)

@@ -92,3 +92,19 @@ router that took about 3,800 orders a second was sent 12,400 for 15 s, by a clie
 Cancels' p99 over the run was 280 ms. The first second is the leader's allowance for a burst, 5,000 orders or 1 s, which is what
 lets a failover refuse nothing. It was left alone. Refusing by how far an API thread lags was not built, for the same reason: a cold
 start looks just like it.
+
+## Where the order path stands
+
+`order-path` had three shards and both skews at 0.5, rose to 15,000 a second in 50 s, and was timed for 15 s. Everything shared 12 quiet AMD EPYC cores. Each row is one run with a clean audit. Threads are in cores, on one router.
+
+| | Taken a second | Refused | p50 to done, ms | Routers' µs a parent | Its leader | Its two followers | API | Audit trail |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 0.4.0 | 12,818 | 99,342 | 7,790 | 538 | 0.58 | 0.25 | 0.83 | |
+| `f2503d9f` | 10,843 | 141,593 | 135 | 709 | 0.71 | 0.32 | 0.82 | 0.15 |
+
+Both are past their limits, so the cost includes refusals, and 0.4.0's rate includes the 100,000 orders that were still open at the end. **The aim of 270 µs is missed, and the limit is no higher than 0.4.0's.**
+
+In a profile at 10,000 a second, applying commands was 37% of the shards' threads, and 15 of those points were positions, which 0.4.0 did not keep. The archive's look-up was 1.4%.
+System calls were 28% of the API's threads, writing JSON about 9% and reading it 4%. No other part stood out.
+
+The audit trail now keeps its digest, writes FIX text without streams, and compresses at the quickest level. Their gains were not measured apart.

@@ -53,7 +53,7 @@ It took about 7,400 a second, with no election and a clean audit, and acknowledg
 **`ten-desks` still collapses.** One run at `b7364830` on 32 AMD EPYC cores, with seed 4310 and 38 timed seconds, refused 117,785 of 358,390 orders. It had no election, and failed its audit with 72,447 `late-final` and 54 `not-final`.
 The host withheld about one core on average. Orders were still ending 30 s after the traffic, at a median of over 30 s after they were due.
 
-It was not traced. The window follows only the time to an acknowledgement, so one guess is a queue after that, such as the streams of a follower that has fallen behind.
+[Storms of moving traders](storms-of-moves.md) has the causes, the fixes and the later runs.
 
 ## Cancels
 
