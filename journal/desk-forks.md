@@ -44,7 +44,9 @@ so the shard held every call, and cancels got 503 until shard 0 was back.
 
 We had believed that only shard 0 could merge. But the repair is a pure function, and shard 0 already takes in any branch that it lacks, this one too.
 The revision's token and time come from the two branches, so all who mend one fork get one version. The branch that began last counts as shard 0's. That rests on the clocks, but revoked keys stay revoked either way.
-If two different lengths of the lost branch are each mended without shard 0, a value that changed between them may come from either. The repair's alert asks the operator to check.
+
+Two shards can hold different lengths of the lost branch, and each may be mended by itself. At first a mend counted as a branch of its own, so the shorter one undid the longer: a limit that had been lowered rose again, and an operator's role came back.
+Now a mend stands for the branch that it took in. It adds nothing to a desk that has that branch, and gives way to a longer one. `DeskRepairTest` tries seven orders of meeting, of which six had failed.
 
 ## History
 

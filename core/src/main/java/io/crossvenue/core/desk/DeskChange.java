@@ -208,7 +208,7 @@ public sealed interface DeskChange {
     /**
      * Goes {@link Together} with a {@link DeskRepair}. A copy of the desk that is at that version may now give way.
      *
-     * @param before the lost versions that led to it, of which the same is true
+     * @param before the lost versions that led to it or only took it in, of which the same is true
      */
     record Repaired(DeskVersion branch, String note, List<DeskVersion> before) implements DeskChange {
         public Repaired {

@@ -42,6 +42,24 @@ final class DeskFork {
         return shared;
     }
 
+    /**
+     * The version whose changes the lost branch brings. That is its own, unless it has done nothing but take in one other
+     * branch, as when that was mended without shard 0.
+     */
+    DeskVersion source() {
+        List<Revision> own = lost.past().after(shared);
+        List<DeskVersion> taken = own.stream()
+                .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.Repaired.class))
+                .map(DeskChange.Repaired::branch)
+                .toList();
+        return own.stream()
+                .map(revision -> DeskHistory.repairedBy(revision).toList())
+                .filter(versions -> taken.size() == own.size() && versions.containsAll(taken))
+                .map(versions -> versions.get(0))
+                .findFirst()
+                .orElse(lost.version());
+    }
+
     /** What shard 0 has done since the fork. */
     DeskChange since() {
         return new DeskChange.Together(later.stream().map(Revision::change).toList());
@@ -165,7 +183,7 @@ final class DeskFork {
         return revision.number() > Math.max(1, shared)
                 && !revision.by().equals(Revision.CONFIGURATION)
                 && DeskChanges.each(revision.change(), DeskChange.Repaired.class)
-                        .noneMatch(repair -> lost.past().includes(repair.branch()));
+                        .noneMatch(repair -> lost.past().supersedes(repair.branch()));
     }
 
     private List<Step> steps() {

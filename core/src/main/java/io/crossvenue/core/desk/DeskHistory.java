@@ -70,7 +70,7 @@ public final class DeskHistory {
                 lines.stream().flatMap(line -> repairedBy(line.revision())).collect(Collectors.toSet()));
     }
 
-    /** The versions of other branches that this revision has taken in. */
+    /** The versions of other branches that this revision has taken in. The first is the one whose changes it put back. */
     static Stream<DeskVersion> repairedBy(Revision revision) {
         return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
                 .flatMap(repair -> Stream.concat(Stream.of(repair.branch()), repair.before().stream()));

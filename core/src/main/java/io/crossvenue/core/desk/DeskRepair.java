@@ -78,6 +78,22 @@ public final class DeskRepair {
     }
 
     private DeskChange change() {
+        DeskVersion source = fork.source();
+        // A mend of what shard 0 already has would undo the changes that followed it.
+        if (source.equals(lost.version()) || !kept.past().supersedes(source)) {
+            restoreAll();
+        }
+        String note = "shard 0 had lost revisions " + (fork.shared() + 1) + " to " + lost.revision()
+                + " of the desk, as after a restore. Put back: "
+                + (restored.isEmpty() ? "nothing" : String.join(", ", restored)) + "."
+                + (leftOut.isEmpty() ? "" : " Not put back: " + String.join("; ", leftOut) + ".")
+                + " What was changed since then stands. Check contracts, traders, keys, limits and kill switches";
+        changes.add(0, new DeskChange.IfStillAt(kept.version()));
+        changes.add(1, new DeskChange.Repaired(source, note, lostVersionsBeside(source)));
+        return new DeskChange.Together(List.copyOf(changes));
+    }
+
+    private void restoreAll() {
         restoreVenues();
         restoreContracts();
         restoreResults();
@@ -97,24 +113,15 @@ public final class DeskRepair {
                             + (fork.unmerged().size() > DeskChanges.NAMED_ROWS_MAX ? " and more" : "")
                             + ", because shard 0 has other values, which may be newer");
         }
-        String note = "shard 0 had lost revisions " + (fork.shared() + 1) + " to " + lost.revision()
-                + " of the desk, as after a restore. Put back: "
-                + (restored.isEmpty() ? "nothing" : String.join(", ", restored)) + "."
-                + (leftOut.isEmpty() ? "" : " Not put back: " + String.join("; ", leftOut) + ".")
-                + " What was changed since then stands. Check contracts, traders, keys, limits and kill switches";
-        changes.add(0, new DeskChange.IfStillAt(kept.version()));
-        changes.add(1, new DeskChange.Repaired(lost.version(), note, lostVersions()));
-        return new DeskChange.Together(List.copyOf(changes));
     }
 
     /** A shard that has only some of the lost revisions needs no repair of its own, which could undo the later ones. */
-    private List<DeskVersion> lostVersions() {
+    private List<DeskVersion> lostVersionsBeside(DeskVersion source) {
         Stream<DeskVersion> own = lost.past().lines().stream()
                 .map(DeskHistory.Line::version)
-                .filter(version -> version.revision() > Math.max(fork.shared(), lost.revision() - LOST_VERSIONS_MAX)
-                        && version.revision() < lost.revision());
+                .filter(version -> version.revision() > Math.max(fork.shared(), lost.revision() - LOST_VERSIONS_MAX));
         Stream<DeskVersion> mended = lost.past().after(fork.shared()).stream().flatMap(DeskHistory::repairedBy);
-        return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX)).toList();
+        return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX)).filter(version -> !version.equals(source)).toList();
     }
 
     private void restoreVenues() {

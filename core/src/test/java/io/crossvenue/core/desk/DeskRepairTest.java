@@ -6,11 +6,15 @@ import static io.crossvenue.core.desk.Desks.contract;
 import static io.crossvenue.core.desk.Desks.trader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
@@ -45,6 +49,33 @@ class DeskRepairTest {
 
         assertThat(repair(repair(FIRST, shorter), longer).limits()).isEqualTo(Limits.DEFAULT);
         assertThat(repair(FIRST, longer).past().supersedes(shorter.version())).isTrue();
+    }
+
+    /** The limit changes the versions' hashes, and with them which of two mends counts as shard 0's branch. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 11, 12, 13, 14, 15})
+    void soDoesItIfSomeOfThemWereMendedWithoutShard0(int looseSize) {
+        Desk shared = after(FIRST, new DeskChange.SetLimits("", TIGHT));
+        Limits loose = new Limits(looseSize, 0, 0, 0, 0, 0);
+        Desk shorter = after(
+                shared, new DeskChange.SetLimits("", loose), trader("ann", true), new DeskChange.SetLimits("olga", loose));
+        Desk longer = after(
+                shorter, new DeskChange.SetLimits("", TIGHT), trader("ann", false), new DeskChange.SetLimits("olga", TIGHT));
+        Desk kept = shared.after(
+                Revision.following(shared.version(), 0, "olga", 1_000_000, new DeskChange.SetKill(Kill.DESK, true)));
+        Desk withShorter = DeskRepair.withoutShard0(kept, shorter);
+        Desk withLonger = DeskRepair.withoutShard0(kept, longer);
+
+        assertThat(List.of(
+                        repair(repair(kept, shorter), withLonger),
+                        repair(repair(kept, longer), withShorter),
+                        repair(repair(kept, withShorter), withLonger),
+                        repair(repair(kept, withLonger), withShorter),
+                        repair(repair(kept, withShorter), longer),
+                        DeskRepair.withoutShard0(withShorter, longer),
+                        DeskRepair.withoutShard0(withShorter, withLonger)))
+                .extracting(Desk::limits, desk -> desk.trader("ann").role(), desk -> desk.trader("olga").limits())
+                .containsExactlyElementsOf(Collections.nCopies(7, tuple(TIGHT, Role.TRADER, TIGHT)));
     }
 
     @Test
