@@ -144,7 +144,7 @@ class FailureDetectionTest {
 
     /** Among routers that are all starved, the election's own dozen turns take half a second. */
     @ParameterizedTest
-    @CsvSource({"50, false, 150, 50", "80, false, 150, 50", "80, true, 800, 700"})
+    @CsvSource({"50, false, 150, 50", "80, false, 150, 50", "80, true, 750, 550"})
     void aLeaderThatIsShortOfCpuAndThenLosesPowerIsSoonReplaced(
             int waitMillisMax, boolean allAreShort, int noticeMillis, int electionMillis) {
         Cluster cluster = Cluster.running(3).settled();

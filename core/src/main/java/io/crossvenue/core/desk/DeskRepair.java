@@ -121,7 +121,9 @@ public final class DeskRepair {
                 .map(DeskHistory.Line::version)
                 .filter(version -> version.revision() > Math.max(fork.shared(), lost.revision() - LOST_VERSIONS_MAX));
         Stream<DeskVersion> mended = lost.past().after(fork.shared()).stream().flatMap(DeskHistory::repairedBy);
-        return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX)).filter(version -> !version.equals(source)).toList();
+        return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX))
+                .filter(version -> !version.equals(source))
+                .toList();
     }
 
     private void restoreVenues() {

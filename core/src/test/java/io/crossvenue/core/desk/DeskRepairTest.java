@@ -58,9 +58,15 @@ class DeskRepairTest {
         Desk shared = after(FIRST, new DeskChange.SetLimits("", TIGHT));
         Limits loose = new Limits(looseSize, 0, 0, 0, 0, 0);
         Desk shorter = after(
-                shared, new DeskChange.SetLimits("", loose), trader("ann", true), new DeskChange.SetLimits("olga", loose));
+                shared,
+                new DeskChange.SetLimits("", loose),
+                trader("ann", true),
+                new DeskChange.SetLimits("olga", loose));
         Desk longer = after(
-                shorter, new DeskChange.SetLimits("", TIGHT), trader("ann", false), new DeskChange.SetLimits("olga", TIGHT));
+                shorter,
+                new DeskChange.SetLimits("", TIGHT),
+                trader("ann", false),
+                new DeskChange.SetLimits("olga", TIGHT));
         Desk kept = shared.after(
                 Revision.following(shared.version(), 0, "olga", 1_000_000, new DeskChange.SetKill(Kill.DESK, true)));
         Desk withShorter = DeskRepair.withoutShard0(kept, shorter);
@@ -74,7 +80,10 @@ class DeskRepairTest {
                         repair(repair(kept, withShorter), longer),
                         DeskRepair.withoutShard0(withShorter, longer),
                         DeskRepair.withoutShard0(withShorter, withLonger)))
-                .extracting(Desk::limits, desk -> desk.trader("ann").role(), desk -> desk.trader("olga").limits())
+                .extracting(
+                        Desk::limits,
+                        desk -> desk.trader("ann").role(),
+                        desk -> desk.trader("olga").limits())
                 .containsExactlyElementsOf(Collections.nCopies(7, tuple(TIGHT, Role.TRADER, TIGHT)));
     }
 

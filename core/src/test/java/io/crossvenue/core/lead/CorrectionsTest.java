@@ -16,6 +16,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.AlertKind;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.Sizes;
@@ -68,6 +69,7 @@ class CorrectionsTest {
         assertThat(shard.a.orders).hasSize(1);
         assertThat(shard.b.orders).isEmpty();
         assertThat(shard.ledger.alerts()).singleElement().asString().contains("bust of e1 on A takes back 40");
+        assertThat(shard.ledger.smallParts().alertKinds()).containsExactly(AlertKind.CORRECTION);
         assertThat(shard.ledger.quarantine("A")).isEmpty();
     }
 

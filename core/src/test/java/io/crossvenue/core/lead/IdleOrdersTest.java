@@ -67,6 +67,24 @@ class IdleOrdersTest {
     }
 
     @Test
+    void soIsSizeThatAppearedUnderAClaimWhileTheOrderSlept() {
+        shard.b.asks(5_200, 100);
+        shard.buy(IOC);
+        shard.b.asks(5_200, 0);
+        shard.restOnA();
+        shard.waitMillis(300);
+        shard.b.asks(5_200, 100);
+        shard.waitMillis(5);
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.b.reports(FILLED, 100, new Execution("x", 5_200, 100_00, 0));
+        shard.b.feedCatchesUp();
+        shard.waitMillis(260);
+
+        assertThat(shard.a.cancels).contains(shard.a.child());
+    }
+
+    @Test
     void aTakersRebateBringsAPricePastTheLimitWithinIt() {
         FeeSchedule rebate = new FeeSchedule(new FeeRates(0, 0, -10_000), FeeRates.FREE, 10_000, Rounding.UP);
         shard = new TestShard(new VenueTerms("A", Finality.ORDERED, 100, 3_000, 0, rebate), Outcome.YES);

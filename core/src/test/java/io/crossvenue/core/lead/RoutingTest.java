@@ -54,6 +54,7 @@ class RoutingTest {
 
         shard.a.reports(FILLED, 100, fill("x", 100));
         long tooEarly = shard.buy(IOC);
+        shard.waitMillis(5);
         shard.a.feedCatchesUp();
         long afterRefill = shard.buy(IOC);
 

@@ -14,6 +14,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.ledger.AlertKind;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.Sizes;
@@ -358,6 +359,7 @@ class SettleByHandTest {
                 .containsExactly(
                         tuple(Correction.Kind.LATE_FILL, "e3", 20_00L), tuple(Correction.Kind.LATE_FILL, "e2", 20_00L));
         assertThat(corrected).extracting(Order::status, Order::filled).containsExactly(Status.CANCELLED, 60_00L);
+        assertThat(shard.ledger.smallParts().alertKinds()).startsWith(AlertKind.SETTLEMENT);
         assertThat(shard.ledger.alerts())
                 .extracting(Note::text)
                 .filteredOn(text -> text.contains("late fill"))

@@ -117,7 +117,8 @@ final class SizeCaps {
                 .mapToLong(query -> query.t)
                 .filter(t -> t > request.t)
                 .min();
-        if (request.kind == Line.Kind.WITHHELD || request.reason.equals("rate-limit")) {
+        if (request.kind == Line.Kind.WITHHELD
+                || (request.kind == Line.Kind.QUERY && request.reason.equals("rate-limit"))) {
             return Math.min(askedAgain.orElse(Spans.FOR_EVER), request.t + venue.retryMicros()) + venue.answerMicros();
         }
         boolean notFound = request.kind == Line.Kind.QUERY

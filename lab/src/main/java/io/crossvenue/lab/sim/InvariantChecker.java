@@ -42,8 +42,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <ul>
  *   <li>{@code halted}: A process stopped itself, other than for a full disk.
- *   <li>{@code diverged}: Two replicas stored different finished orders or holdings, or told one version of an order
- *       in two ways.
+ *   <li>{@code diverged}: Two replicas stored different finished orders, or told one version of an order
+ *       in two ways. Or an archive has a holding that no order explains.
  *   <li>{@code not-recovered}: 30 s after the last order, a replica is not ready or its archive is short.
  *   <li>{@code wrong-money}: A corrected or hand-settled child's size, value or fees are not its venue's, 10 s after
  *       the venue's last change.
@@ -81,7 +81,6 @@ final class InvariantChecker {
     private final Scenario scenario;
     private final Set<String> submitted = new HashSet<>();
     private final Set<String> submittedUnderKill = new HashSet<>();
-    private final HoldingsCheck holdings = new HoldingsCheck();
     private boolean ordersExpire;
     private boolean stopIsRight;
     private boolean tradersLeft;
@@ -221,8 +220,8 @@ final class InvariantChecker {
         }
     }
 
-    void inspectHoldings(String router, Path folder, OrderStore store) {
-        holdings.inspect(router, folder, store, violations);
+    void inspectHoldings(String router, OrderStore store) {
+        HoldingsCheck.inspect(router, store, violations);
     }
 
     boolean haveTradersLeft() {

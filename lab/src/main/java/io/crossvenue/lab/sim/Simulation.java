@@ -195,7 +195,7 @@ public final class Simulation {
             checker.inspect(router.machine().name(), path, store);
             if (quiesced) {
                 if (router.placedStores().containsKey(path)) {
-                    checker.inspectHoldings(router.machine().name(), path, store);
+                    checker.inspectHoldings(router.machine().name(), store);
                 }
             }
         }));

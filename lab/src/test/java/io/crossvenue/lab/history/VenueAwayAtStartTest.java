@@ -69,10 +69,9 @@ class VenueAwayAtStartTest {
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
         assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
         assertThat(health().uncheckedVenues()).isEmpty();
-        assertThat(health().alerts())
-                .filteredOn(alert -> !alert.text().startsWith("alder takes no logon"))
-                .extracting(Note::by)
-                .containsExactly("ops");
+        assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder");
+        assertThat(health().alerts().subList(1, 3))
+                .allMatch(alert -> alert.text().startsWith("alder takes no logon"));
     }
 
     @ParameterizedTest

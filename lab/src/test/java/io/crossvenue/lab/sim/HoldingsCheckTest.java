@@ -22,13 +22,12 @@ class HoldingsCheckTest {
     private final World world = new World(1);
 
     @ParameterizedTest
-    @CsvSource({"0, 0, false", "5, 5, false", "5, 0, true", "0, 5, true", "5, 6, true"})
+    @CsvSource({"0, 0, false", "5, 5, true", "5, 0, true", "0, 5, true", "5, 6, true"})
     void aHoldingThatNobodyTradedIsFoundOnEitherReplica(long first, long second, boolean diverged) {
-        HoldingsCheck check = new HoldingsCheck();
         Violations violations = new Violations();
 
-        check.inspect("r0", FOLDER, storeWithStray("r0", first), violations);
-        check.inspect("r1", FOLDER, storeWithStray("r1", second), violations);
+        HoldingsCheck.inspect("r0", storeWithStray("r0", first), violations);
+        HoldingsCheck.inspect("r1", storeWithStray("r1", second), violations);
 
         assertThat(violations.list())
                 .extracting(Report.Violation::kind)
