@@ -75,3 +75,7 @@ Over six seeds that added 0.8 points of `fillShare` and 0.5 of `orderFillShare`,
 In a real run of `desk-peak`, 0.20 children for each parent went back to a venue for under half a per cent of their order, and 0.26 went while the last one there was unanswered.
 An order that goes on anyway now holds a small piece until a few trips after its last child there. With pieces under a tenth of what it lacks, children fell from 2.43 to 2.17 for each parent, at the same p99 and surplus. It cost 0.2 points of `orderFillShare`, since later orders pass the held size.
 With a fifth, and with standing orders that return to their places sooner, it is 2.13. We did not try leaving small pieces out altogether: a level that is small by nature would then never be taken again.
+
+## What a second look found
+With no cap, an order with a generous limit waited 4.5 s on empty books, and even on a venue that had halted. It now gives up once it has sent no child for one unit of time, or none of its venues can trade.
+Gathering also held a small piece at a new price, which another firm could then take. It now holds only what comes back to a level that the order has emptied. Such a piece can still be lost, but the mean surplus did not show it.

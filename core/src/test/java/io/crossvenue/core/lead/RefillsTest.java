@@ -1,5 +1,6 @@
 package io.crossvenue.core.lead;
 
+import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -25,8 +26,8 @@ class RefillsTest {
         "1250, 30000, 5200, 125",
         "5000, 6000, 5200, 20",
         "5000, 6000, 5500, 80",
-        "5000, 30000, 5200, 2000",
-        "50000, 300000, 5200, 4500"
+        "5000, 30000, 5200, 500",
+        "50000, 300000, 5200, 500"
     })
     void itWaitsLongerTheMoreItCanWin(long shown, long size, int limit, long millis) {
         assertThat(lifeMillis(sweep(shown, size, limit))).isEqualTo(millis);
@@ -42,6 +43,43 @@ class RefillsTest {
         fillsAndTheFeedShowsIt();
 
         assertThat(lifeMillis(order)).isEqualTo(400);
+    }
+
+    @Test
+    void aLargeOrderStaysForSecondsIfItIsServed() {
+        long order = sweep(5_000, 300_000, 5_200);
+        for (int refill = 0; refill < 5; refill++) {
+            shard.waitMillis(400);
+            shard.a.asks(5_000, 5_000);
+            shard.waitMillis(5);
+            shard.a.asks(5_000, 0);
+            fillsAndTheFeedShowsIt();
+        }
+
+        assertThat(shard.order(order).filled()).isEqualTo(30_000_00);
+    }
+
+    @Test
+    void itEndsOnceNoneOfItsVenuesCanTrade() {
+        shard.a.asks(5_000, 5_000);
+        long order = shard.submit(on("A", terms(Side.BUY, 30_000, 5_200, TimeInForce.IOC)));
+        shard.a.asks(5_000, 0);
+        fillsAndTheFeedShowsIt();
+        shard.waitMillis(50);
+        assertThat(shard.order(order).isFinal()).isFalse();
+
+        shard.market.feed("A").halt(true);
+
+        assertThat(lifeMillis(order)).isLessThan(5);
+    }
+
+    @Test
+    void aSmallPieceAtANewPriceIsTakenAtOnce() {
+        sweep(5_000, 30_000, 5_200);
+        shard.a.asks(5_100, 150);
+        shard.waitMillis(3);
+
+        assertThat(shard.a.orders).hasSize(2);
     }
 
     @Test

@@ -83,16 +83,17 @@ final class Refills {
     private long answersDueNs(Order order) {
         long ns = 0;
         for (Child child : order.unsettledChildren()) {
-            long ageNs = Math.abs(proposals.atMicros() - child.createdAtMicros()) * 1_000;
             if (!child.state().ended()) {
-                ns = Math.max(ns, liquidity.gateway(child).timing().roundTripNs(0.5) - ageNs);
+                ns = Math.max(ns, liquidity.gateway(child).timing().roundTripNs(0.5) - ageNs(child));
             }
         }
         return ns;
     }
 
     private long waitNs(Order order, Taker taker) {
-        if (order.filled() == 0) {
+        if (liquidity.books(order).stream().noneMatch(book -> liquidity.ready(book) || liquidity.expected(book))) {
+            return 0;
+        } else if (order.filled() == 0) {
             // Other orders have just claimed all that there is, and a few trips will tell whether they get it.
             boolean contested = liquidity.books(order).stream()
                     .anyMatch(
@@ -104,9 +105,15 @@ final class Refills {
         long waitCostsEach = PayForSpeed.price(proposals, taker) * Dollars.MICROS_PER_PRICE_UNIT;
         long worthMicros = Sizes.totalMicros(Math.max(0, worthEachMicros(order) - waitCostsEach), winnable);
         double share = (double) worthMicros / (ORDERS_PER_HORIZON * Math.min(WORTH_MAX_MICROS, usualWorthMicros));
-        long mostNs = taker.work().ageNs(taker.nowNs()) + taker.time().waitNs();
-        return Math.min(mostNs, (long)
-                (share * share * (double) Math.max(HORIZON_NS, TRIPS_PER_HORIZON * fewTripsNs(order))));
+        long unitNs = Math.max(HORIZON_NS, TRIPS_PER_HORIZON * fewTripsNs(order));
+        // However much it could win, an order gives up once nothing has come for that long.
+        long idleNs = ageNs(order.children().get(order.children().size() - 1));
+        long mostNs = taker.work().ageNs(taker.nowNs()) + Math.min(taker.time().waitNs(), unitNs - idleNs);
+        return Math.min(mostNs, (long) (share * share * (double) unitNs));
+    }
+
+    private long ageNs(Child child) {
+        return Math.abs(proposals.atMicros() - child.createdAtMicros()) * 1_000;
     }
 
     private static long worthEachMicros(Order order) {
@@ -156,7 +163,8 @@ final class Refills {
 
     /** Whether the plan would only go back to levels that the order has emptied, with its time for that up. */
     private boolean overdue(Order order, Taker taker, TakingPlan plan) {
-        return taker.work().misses.emptiedAny()
+        return !OrderWork.patient(order.terms())
+                && taker.work().misses.emptiedAny()
                 && emptied(taker, plan.legs())
                 && plan.waits().stream().allMatch(wait -> emptied(taker, wait.wanted()))
                 && worthLeftNs(order, taker) <= 0;
@@ -169,9 +177,6 @@ final class Refills {
     /** Call it once a child has claimed the leg. */
     void claimed(Order order, OrderWork work, Offer leg) {
         Terms terms = order.terms();
-        if (OrderWork.patient(terms)) {
-            return;
-        }
         for (Level level : leg.levels()) {
             int price = terms.outcome().price(level.price(), Outcome.YES);
             long shown = leg.book().side(terms.yesSide().opposite()).sizeAt(price);

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * Size comes back in small pieces, and a child for each would be a tenth of all the desk's children. So an order that wants
- * far more holds such a piece for a moment, and one child then takes several. It never holds one that would delay its end.
+ * far more holds such a piece for a moment, and one child then takes several. It holds only what comes back
+ * to a level that it has emptied, and nothing that would delay its end.
  */
 final class SmallPieces {
     /** A piece is small if the order lacks this many times as much. */
@@ -26,7 +27,9 @@ final class SmallPieces {
         long lacking = plan.choice.taker().size() - Offer.size(plan.legs());
         List<PlanStep> steps = new ArrayList<>(plan.steps);
         steps.replaceAll(step -> {
-            if (step instanceof PlanStep.Take take && take.leg().size() < lacking / DIVISOR) {
+            if (step instanceof PlanStep.Take take
+                    && take.leg().size() < lacking / DIVISOR
+                    && take.leg().levels().stream().allMatch(plan.choice.taker().work().misses::hasEmptied)) {
                 long leftNs = gapLeftNs(order, take.leg().venue(), nowMicros, gapNs);
                 if (leftNs > 0 && leftNs < staysNs) {
                     return new PlanStep.Wait(PlanStep.Reason.GATHERING, take.leg(), leftNs);

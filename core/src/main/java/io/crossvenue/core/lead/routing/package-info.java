@@ -21,11 +21,12 @@
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
  * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
- * trips if they take longer. Twice the win is worth four times the wait. The leader learns from earlier orders what
+ * trips if they take longer. Twice the win is worth four times the wait, but it gives up once it has sent no child
+ * for those 500 ms or ten trips, or none of its venues can trade. The leader learns from earlier orders what
  * they are worth, and how quickly size comes back. An order that finds all the size claimed waits for a few round
  * trips. While a far venue has yet to answer, any order takes what comes back on nearer ones.
  *
- * <p>An order that goes on anyway holds a piece of under a fifth of what it lacks, until a few round trips after its last
+ * <p>An order that goes on anyway holds a refill of under a fifth of what it lacks, until a few round trips after its last
  * child to that venue, or 50 ms. One child then takes several pieces.
  *
  * <p>An {@code ioc} order leaves a venue alone after three rejected or lost children in a row. Such children do not
