@@ -43,3 +43,15 @@ These are single runs of 1d5bece5 on real processes, on 32 cores, before doubts 
 
 **Both missed their targets,** and doubled rates were not run. We had expected plans to be what was left, but `Routing.decide` took only 10% of the hot shard's thread, which was over 85% full even before the rush.
 Raft's `advance` took 27%, writing to sockets 19%, `Ledger.apply` 15% and venues' reports 11%. An entry includes what it calls.
+
+## What a rush costs
+We simulated `big-night`'s first rush on its three busiest contracts: 10,000 buys in 5 s, beside 1,500 other orders a second. Each row is one run of seed 41001, with 26,500 orders.
+
+| | Plans | Children for each order | p99 to done, ms |
+|---|--:|--:|--:|
+| Before | 81,600 | 1.68 | 75 |
+| All earlier orders are served before a later one is planned again | 78,400 | 1.73 | 86 |
+| And no order waits for doubtful size that four or more earlier ones want in full | 75,700 | 1.64 | 82 |
+
+The second row also has a longer wait for refills, so its time does not compare with the first's. The third saved too little for the index that it needs, and was committed and reverted.
+We had expected repeated plans to be most of the cost. But an order has only three, and half of them send children.
