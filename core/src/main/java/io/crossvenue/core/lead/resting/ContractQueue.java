@@ -342,16 +342,13 @@ public final class ContractQueue implements Book.Watcher {
 
     private Moves.Review review(Place place, boolean sparing) {
         Moves.Review outcome = context.routing.moves.review(order(place), sparing);
-        if (outcome == Moves.Review.MOVED) {
-            movesSinceRound++;
-            context.decisions.reviews.actedOn(place.order());
-        } else if (outcome == Moves.Review.HAS_FREE_SIZE) {
+        if (outcome == Moves.Review.HAS_FREE_SIZE) {
             offering = true;
             boolean takes =
                     sendsNow(context.decisions.reviews, place) || context.routing.scheduler.waitsToTake(place.order());
             offering = false;
-            return takes ? outcome : Moves.Review.PASSED_OVER;
-        }
+            outcome = takes ? outcome : context.routing.moves.reviewResting(order(place), sparing); }
+if (outcome == Moves.Review.MOVED) { movesSinceRound++; context.decisions.reviews.actedOn(place.order()); }
         return outcome;
     }
 

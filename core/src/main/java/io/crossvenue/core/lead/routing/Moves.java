@@ -1,5 +1,7 @@
 package io.crossvenue.core.lead.routing;
 
+import io.crossvenue.core.order.Outcome;
+import java.util.function.ToLongFunction;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -72,17 +74,22 @@ public record Moves(
                 || order.atChildCap()
                 || recalls.held(order)
                 || terms.options().postOnly()
-                || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !recalls.noneComingBack(order))) {
+                || (order.free() > 0 ? scheduler.waitsToTake(order.number()) : !mayChoose(order))) {
             return Review.NOT_ASKED;
         }
-        if (!hasOffer(order)) {
-            return canUseEveryBook(order) ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
+        if (!hasOffer(order, book -> terms.size())) {
+// The smallest child that a venue takes suits any offer that a larger or smaller order could use.
+return terms.options().venues().isEmpty() && !hasOffer(order, this::leastSize) ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
         } else if (order.free() > 0) {
             scheduler.workOf(order).sizeWithoutOffer = 0;
             return Review.HAS_FREE_SIZE;
         }
-        return move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
-    }
+        return reviewResting(order, sparing); }
+
+/** Offers the size to the order's resting children. Call it if {@link #review} found free size, and that took nothing. */
+public Review reviewResting(Order order, boolean sparing) {
+boolean mayMove = !order.isFinal() && order.stop() == null && mayChoose(order);
+return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER; }
 
     /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
     void tend(Order order, OrderWork work) {
@@ -113,7 +120,7 @@ public record Moves(
     /** Whether an order that has left its place should go back, since the offers are too small to have moved it. */
     boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
         OrderWork work = taker.work();
-        if (work.reserved == null || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
+        if (work.reserved == null || work.backFromMove || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
             return false;
         }
         long size = 0;
@@ -123,7 +130,22 @@ public record Moves(
         return size * MOVE_SHARE_DIVISOR < taker.size() && canRest(order, work, taker.size());
     }
 
-    private boolean showsWithinLimit(Order order) {
+    /** An order that is already moving chooses again only if some of the size that it came for has gone. */
+private boolean mayChoose(Order order) {
+Move move = scheduler.workOf(order).move;
+return move == null ? recalls.noneComingBack(order) : move.legs.stream().anyMatch(leg -> hasShrunk(order.terms(), leg));
+}
+
+private boolean hasShrunk(Terms terms, Offer claimed) {
+Side side = terms.yesSide();
+return claimed.levels().stream().anyMatch(level -> {
+int price = terms.outcome().price(level.price(), Outcome.YES);
+long shown = claimed.book().side(side.opposite()).sizeAt(price);
+return liquidity.own(claimed.book()).freeSize(side, price, shown + level.size()) < level.size();
+});
+}
+
+private boolean showsWithinLimit(Order order) {
         for (Book book : liquidity.books(order.key().contract())) {
             if (liquidity.showsWithinLimit(book, order.terms())) {
                 return true;
@@ -132,48 +154,41 @@ public record Moves(
         return false;
     }
 
-    private boolean hasOffer(Order order) {
+    private boolean hasOffer(Order order, ToLongFunction<Book> size) {
         Terms terms = order.terms();
         for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms)) {
+            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms, size.applyAsLong(book))) {
                 return true;
             }
         }
         return false;
     }
 
-    /** If not, size that is of no use to this order may still serve a more timid one. */
-    private boolean canUseEveryBook(Order order) {
-        return order.terms().options().venues().isEmpty()
-                && liquidity.books(order).stream()
-                        .map(liquidity::rules)
-                        .allMatch(rules -> order.terms().size() >= Math.max(rules.minTakingSize(), rules.sizeStep()));
-    }
+    private long leastSize(Book book) { return Math.max(liquidity.rules(book).minTakingSize(), liquidity.rules(book).sizeStep()); }
 
     private boolean move(Order order, OrderWork work, boolean sparing) {
         int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
         for (Child child : order.unsettledChildren()) {
-            if (child.state() != ChildState.WORKING
+Move begun = work.move;
+if (begun != null && recalls.comingBack(child)) {
+end(order, work);
+claim(order, work, new Move(legsFor(order, work, child), order.terms().limit(), begun.untilNs));
+return true;
+}
+if (begun != null || child.state() != ChildState.WORKING
                     || !child.intent().resting()
                     || (sparing && !liquidity.gateway(child).hasRoomToSpare())
                     || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
                     || !recalls.reachable(order, child)) {
                 continue;
             }
-            Taker taker = scheduler.taker(order, work, child.atRisk());
-            Predicate<Book> usable = book ->
-                    !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
-            List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
-                    .map(offer -> offers.inAllRounds(taker, offer))
-                    .toList();
-            List<Offer> legs = Planner.split(offered, order.terms().side(), child.atRisk());
+            List<Offer> legs = legsFor(order, work, child);
             if (Offer.size(legs) * divisor >= child.atRisk()
                     && worthMoving(order, work, child, legs)
                     && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
                 events.accept(RoutingEvent.RESTING_CHILD_MOVED);
 
                 long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
-                end(order, work);
                 claim(order, work, new Move(legs, order.terms().limit(), time.nowNs() + claimNs));
                 liquidity.gateway(child).cancel(child.id());
                 return true;
@@ -182,7 +197,15 @@ public record Moves(
         return false;
     }
 
-    /** Without a claim, every standing order would come back for the same size. */
+    /** What the child's size would take if it were back now. */
+private List<Offer> legsFor(Order order, OrderWork work, Child child) {
+Taker taker = scheduler.taker(order, work, child.atRisk());
+Predicate<Book> usable = book -> !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
+List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream().map(offer -> offers.inAllRounds(taker, offer)).toList();
+return Planner.split(offered, order.terms().side(), child.atRisk());
+}
+
+/** Without a claim, every standing order would come back for the same size. */
     private void claim(Order order, OrderWork work, Move move) {
         work.move = move;
         scheduler.later(order, work, move.untilNs - time.nowNs());
