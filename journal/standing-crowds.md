@@ -38,3 +38,27 @@ After eight moves in a contract, a child moves between rounds only for half of i
 **Pacing by how full the thread is** was not built. The simulator charges nothing for work, so it would show a price that no busy router gets.
 
 `StandingCrowdTest` counts the cancels that a stream of takers causes under a small crowd and a large one.
+
+## Results
+These are single runs of seed 820701 on real processes, each with the profiler on and on the same 14 cores of a busy machine. Every audit was clean.
+
+| | p50 to done, ms | p99 | Refused | `fillShare` | `surplusCents` |
+|---|--:|--:|--:|--:|--:|
+| `34b47bb2` | 89 | 3,900 | 10 | 0.864 | 2.268 |
+| With the changes above | 68 | 630 | 0 | 0.858 | 2.229 |
+| `94f72d3d`, which also has a thread for sockets and fewer children | 39 | 318 | 0 | 0.881 | 2.262 |
+
+**These runs did not collapse, but the target of 130 ms is missed.** The thread is still about 90% full. The burst's orders set the p99, and a third of the slowest of them sent no child at all.
+They probably wait for size that moving orders hold, since an order may not end short while that could come free. We did not try to end that wait sooner.
+`hot-contract` had a p99 of 106 ms in one such run (`f5a30706`, seed 61301), against a target of 100.
+
+These are paired simulated seeds, of 0.4.0 and then `94f72d3d`, with standard errors. The first three seeds of `standing-book` were also used for tuning.
+
+| | Seeds | p99, ms | Surplus | `fillShare`, points | `orderFillShare`, points |
+|---|---|--:|--:|--:|--:|
+| `standing-book` | 41001 to 41004 | 746 → 97 | +0.3 ± 0.9% | +1.4 ± 0.2 | +0.8 ± 0.3 |
+| `hot-contract` | 41001 to 41006 | 268 → 82 | +0.1 ± 0.6% | +0.9 ± 0.5 | +0.8 ± 0.4 |
+| A crowd that we did not tune to | 61401 to 61403 | 861 → 155 | -3.3 ± 2.5% | -1.3 ± 0.8 | +0.9 ± 1.3 |
+
+The last has 15,000 standing orders within 2 to 8 cents of the market on six contracts, four venues, and a burst of 1,500 sells. **It does not show that the price is kept.**
+It ran before the changes to refills in `82d4f17d` and `8698a3a0`. Without those, three seeds of `standing-book` lost 1.1 ± 0.4% of surplus.

@@ -1,11 +1,5 @@
 package io.crossvenue.core.lead;
 
-import io.crossvenue.core.desk.DeskChange;
-import io.crossvenue.core.money.FeeParts;
-import io.crossvenue.core.desk.ListingTerms;
-import io.crossvenue.core.money.Rounding;
-import io.crossvenue.core.money.FeeSchedule;
-import io.crossvenue.core.money.FeeRates;
 import static io.crossvenue.core.lead.TestOrders.on;
 import static io.crossvenue.core.lead.TestOrders.terms;
 import static io.crossvenue.core.order.ChildState.CANCELLED;
@@ -17,8 +11,13 @@ import static io.crossvenue.core.order.TimeInForce.IOC;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.ListingTerms;
 import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.money.FeeRates;
+import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Rounding;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Outcome;
@@ -104,35 +103,38 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-void anOrderThatIsTooLargeForAFeesRoundingDoesNotHideSizeFromSmallerOnes() {
-FeeSchedule down = new FeeSchedule(new FeeRates(70_000, 0, 0), FeeRates.FREE, 10_000, Rounding.DOWN);
-shard.market.feed("B").publish(0, new ListingTerms(100, 0, down));
-shard.b.shows(true, 4_900, 10);
-rest(terms(BUY, 1_000, 5_100, GTC));
-rest(terms(BUY, 10, 5_100, GTC));
+    void anOrderThatIsTooLargeForAFeesRoundingDoesNotHideSizeFromSmallerOnes() {
+        FeeSchedule down = new FeeSchedule(new FeeRates(70_000, 0, 0), FeeRates.FREE, 10_000, Rounding.DOWN);
+        shard.market.feed("B").publish(0, new ListingTerms(100, 0, down));
+        shard.b.shows(true, 4_900, 10);
+        rest(terms(BUY, 1_000, 5_100, GTC));
+        rest(terms(BUY, 10, 5_100, GTC));
 
-shard.b.asks(5_000, 1_000);
-shard.waitMillis(1);
+        shard.b.asks(5_000, 1_000);
+        shard.waitMillis(1);
 
-assertThat(shard.a.cancels).containsExactly(shard.a.child());
-}
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
 
-@Test
-void aRemainderThatFitsNowhereDoesNotKeepItsOrderFromMoving() {
-long older = shard.restOnA();
-shard.change(new DeskChange.PutVenues(List.of(shard.ledger.desk().venue("A").withSizeStep(1)))); shard.market.feed("A").publish(0, new ListingTerms(100, 1_00, null));
-shard.amend(older, new Amendment("more", 100_37, 0));
-shard.waitMillis(600);
-shard.b.asks(5_000, 100);
-shard.waitMillis(5);
+    @Test
+    void aRemainderThatFitsNowhereDoesNotKeepItsOrderFromMoving() {
+        long older = shard.restOnA();
+        shard.change(
+                new DeskChange.PutVenues(List.of(shard.ledger.desk().venue("A").withSizeStep(1))));
+        shard.market.feed("A").publish(0, new ListingTerms(100, 1_00, null));
+        shard.amend(older, new Amendment("more", 100_37, 0));
+        shard.waitMillis(600);
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(5);
 
-assertThat(takenBy(shard.buy(IOC))).isEmpty();
+        assertThat(takenBy(shard.buy(IOC))).isEmpty();
 
-shard.a.reports(CANCELLED, 0);
-assertThat(takenBy(older)).containsExactly("100 at 5000");
-}
+        shard.a.reports(CANCELLED, 0);
+        assertThat(takenBy(older)).containsExactly("100 at 5000");
+    }
 
-@Test void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
+    @Test
+    void newOrdersSetNoMoreMovesGoingUnderALargerBook() {
         assertThat(movesBeforeNewOrders(1_500)).isEqualTo(new OlderOrdersFirstTest().movesBeforeNewOrders(400));
     }
 
@@ -177,29 +179,32 @@ assertThat(takenBy(older)).containsExactly("100 at 5000");
     }
 
     @Test
-void aMovingOrderWhoseSizeHasGoneGetsTheNextBestBeforeANewOrder() {
-long moving = shard.restOnA();
-shard.b.asks(5_000, 100); shard.b.asks(5_100, 100); shard.waitMillis(1);
-shard.b.asks(5_000, 0);
+    void aMovingOrderWhoseSizeHasGoneGetsTheNextBestBeforeANewOrder() {
+        long moving = shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1);
+        shard.b.asks(5_000, 0);
 
-assertThat(takenBy(shard.buy(IOC))).isEmpty();
+        assertThat(takenBy(shard.buy(IOC))).isEmpty();
 
-shard.a.reports(CANCELLED, 0);
-assertThat(takenBy(moving)).containsExactly("100 at 5100");
-}
+        shard.a.reports(CANCELLED, 0);
+        assertThat(takenBy(moving)).containsExactly("100 at 5100");
+    }
 
-@Test
-void anOrderThatHasGivenUpItsPlaceTakesWhatIsLeftOfTheSize() {
-long moving = shard.restOnA();
-shard.b.asks(5_000, 5); shard.waitMillis(1);
-shard.b.asks(5_000, 4);
+    @Test
+    void anOrderThatHasGivenUpItsPlaceTakesWhatIsLeftOfTheSize() {
+        long moving = shard.restOnA();
+        shard.b.asks(5_000, 5);
+        shard.waitMillis(1);
+        shard.b.asks(5_000, 4);
 
-shard.a.reports(CANCELLED, 0);
+        shard.a.reports(CANCELLED, 0);
 
-assertThat(takenBy(moving)).containsExactly("4 at 5000");
-}
+        assertThat(takenBy(moving)).containsExactly("4 at 5000");
+    }
 
-private void rest(Terms terms) {
+    private void rest(Terms terms) {
         shard.submit(terms);
         shard.a.reports(WORKING, 0);
     }

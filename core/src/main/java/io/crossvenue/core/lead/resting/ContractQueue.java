@@ -347,8 +347,12 @@ public final class ContractQueue implements Book.Watcher {
             boolean takes =
                     sendsNow(context.decisions.reviews, place) || context.routing.scheduler.waitsToTake(place.order());
             offering = false;
-            outcome = takes ? outcome : context.routing.moves.reviewResting(order(place), sparing); }
-if (outcome == Moves.Review.MOVED) { movesSinceRound++; context.decisions.reviews.actedOn(place.order()); }
+            outcome = takes ? outcome : context.routing.moves.reviewResting(order(place), sparing);
+        }
+        if (outcome == Moves.Review.MOVED) {
+            movesSinceRound++;
+            context.decisions.reviews.actedOn(place.order());
+        }
         return outcome;
     }
 

@@ -1,7 +1,5 @@
 package io.crossvenue.core.lead.routing;
 
-import io.crossvenue.core.order.Outcome;
-import java.util.function.ToLongFunction;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -12,6 +10,7 @@ import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /** Offers size to an order that waits for it. If the order rests, its child is fetched back, and the size is claimed meanwhile. */
 public record Moves(
@@ -78,18 +78,22 @@ public record Moves(
             return Review.NOT_ASKED;
         }
         if (!hasOffer(order, book -> terms.size())) {
-// The smallest child that a venue takes suits any offer that a larger or smaller order could use.
-return terms.options().venues().isEmpty() && !hasOffer(order, this::leastSize) ? Review.NOTHING_OFFERED : Review.NOT_ASKED;
+            // The smallest child that a venue takes suits any offer that a larger or smaller order could use.
+            return terms.options().venues().isEmpty() && !hasOffer(order, this::leastSize)
+                    ? Review.NOTHING_OFFERED
+                    : Review.NOT_ASKED;
         } else if (order.free() > 0) {
             scheduler.workOf(order).sizeWithoutOffer = 0;
             return Review.HAS_FREE_SIZE;
         }
-        return reviewResting(order, sparing); }
+        return reviewResting(order, sparing);
+    }
 
-/** Offers the size to the order's resting children. Call it if {@link #review} found free size, and that took nothing. */
-public Review reviewResting(Order order, boolean sparing) {
-boolean mayMove = !order.isFinal() && order.stop() == null && mayChoose(order);
-return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER; }
+    /** Offers the size to the order's resting children. Call it if {@link #review} found free size, and that took nothing. */
+    public Review reviewResting(Order order, boolean sparing) {
+        boolean mayMove = !order.isFinal() && order.stop() == null && mayChoose(order);
+        return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
+    }
 
     /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
     void tend(Order order, OrderWork work) {
@@ -120,7 +124,10 @@ return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED :
     /** Whether an order that has left its place should go back, since the offers are too small to have moved it. */
     boolean shouldReturn(Order order, Taker taker, List<Offer> offered) {
         OrderWork work = taker.work();
-        if (work.reserved == null || work.backFromMove || work.amendmentChildren > 0 || !work.waiting.cleared.isEmpty()) {
+        if (work.reserved == null
+                || work.backFromMove
+                || work.amendmentChildren > 0
+                || !work.waiting.cleared.isEmpty()) {
             return false;
         }
         long size = 0;
@@ -131,21 +138,23 @@ return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED :
     }
 
     /** An order that is already moving chooses again only if some of the size that it came for has gone. */
-private boolean mayChoose(Order order) {
-Move move = scheduler.workOf(order).move;
-return move == null ? recalls.noneComingBack(order) : move.legs.stream().anyMatch(leg -> hasShrunk(order.terms(), leg));
-}
+    private boolean mayChoose(Order order) {
+        Move move = scheduler.workOf(order).move;
+        return move == null
+                ? recalls.noneComingBack(order)
+                : move.legs.stream().anyMatch(leg -> hasShrunk(order.terms(), leg));
+    }
 
-private boolean hasShrunk(Terms terms, Offer claimed) {
-Side side = terms.yesSide();
-return claimed.levels().stream().anyMatch(level -> {
-int price = terms.outcome().price(level.price(), Outcome.YES);
-long shown = claimed.book().side(side.opposite()).sizeAt(price);
-return liquidity.own(claimed.book()).freeSize(side, price, shown + level.size()) < level.size();
-});
-}
+    private boolean hasShrunk(Terms terms, Offer claimed) {
+        Side side = terms.yesSide();
+        return claimed.levels().stream().anyMatch(level -> {
+            int price = terms.outcome().price(level.price(), Outcome.YES);
+            long shown = claimed.book().side(side.opposite()).sizeAt(price);
+            return liquidity.own(claimed.book()).freeSize(side, price, shown + level.size()) < level.size();
+        });
+    }
 
-private boolean showsWithinLimit(Order order) {
+    private boolean showsWithinLimit(Order order) {
         for (Book book : liquidity.books(order.key().contract())) {
             if (liquidity.showsWithinLimit(book, order.terms())) {
                 return true;
@@ -157,25 +166,34 @@ private boolean showsWithinLimit(Order order) {
     private boolean hasOffer(Order order, ToLongFunction<Book> size) {
         Terms terms = order.terms();
         for (Book book : liquidity.books(order)) {
-            if (liquidity.showsWithinLimit(book, terms) && liquidity.ready(book) && offers.hasAny(book, terms, size.applyAsLong(book))) {
+            if (liquidity.showsWithinLimit(book, terms)
+                    && liquidity.ready(book)
+                    && offers.hasAny(book, terms, size.applyAsLong(book))) {
                 return true;
             }
         }
         return false;
     }
 
-    private long leastSize(Book book) { return Math.max(liquidity.rules(book).minTakingSize(), liquidity.rules(book).sizeStep()); }
+    private long leastSize(Book book) {
+        return Math.max(
+                liquidity.rules(book).minTakingSize(), liquidity.rules(book).sizeStep());
+    }
 
     private boolean move(Order order, OrderWork work, boolean sparing) {
         int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
         for (Child child : order.unsettledChildren()) {
-Move begun = work.move;
-if (begun != null && recalls.comingBack(child)) {
-end(order, work);
-claim(order, work, new Move(legsFor(order, work, child), order.terms().limit(), begun.untilNs));
-return true;
-}
-if (begun != null || child.state() != ChildState.WORKING
+            Move begun = work.move;
+            if (begun != null && recalls.comingBack(child)) {
+                end(order, work);
+                claim(
+                        order,
+                        work,
+                        new Move(legsFor(order, work, child), order.terms().limit(), begun.untilNs));
+                return true;
+            }
+            if (begun != null
+                    || child.state() != ChildState.WORKING
                     || !child.intent().resting()
                     || (sparing && !liquidity.gateway(child).hasRoomToSpare())
                     || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
@@ -198,14 +216,17 @@ if (begun != null || child.state() != ChildState.WORKING
     }
 
     /** What the child's size would take if it were back now. */
-private List<Offer> legsFor(Order order, OrderWork work, Child child) {
-Taker taker = scheduler.taker(order, work, child.atRisk());
-Predicate<Book> usable = book -> !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
-List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream().map(offer -> offers.inAllRounds(taker, offer)).toList();
-return Planner.split(offered, order.terms().side(), child.atRisk());
-}
+    private List<Offer> legsFor(Order order, OrderWork work, Child child) {
+        Taker taker = scheduler.taker(order, work, child.atRisk());
+        Predicate<Book> usable = book ->
+                !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
+        List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
+                .map(offer -> offers.inAllRounds(taker, offer))
+                .toList();
+        return Planner.split(offered, order.terms().side(), child.atRisk());
+    }
 
-/** Without a claim, every standing order would come back for the same size. */
+    /** Without a claim, every standing order would come back for the same size. */
     private void claim(Order order, OrderWork work, Move move) {
         work.move = move;
         scheduler.later(order, work, move.untilNs - time.nowNs());

@@ -27,8 +27,8 @@ public final class OrderWork {
 
     /** Set while its resting child is coming back to take size elsewhere. */
     Moves.@Nullable Move move;
-/** That child is back, and the order has sent none since. */
-boolean backFromMove;
+    /** That child is back, and the order has sent none since. */
+    boolean backFromMove;
     /** How much of a standing order is known to have found nothing to take. It is 0 again once the order is offered size. */
     long sizeWithoutOffer;
 

@@ -251,7 +251,11 @@ public final class Routing implements Decisions.Decider {
 
     private List<PlanStep.Wait> route(Order order, OrderWork work) {
         // An order that has given up its place to take some size does not offer that size around again.
-        boolean hadItsTurn = work.move != null && recalls.noneComingBack(order); if (hadItsTurn) { moves.end(order, work); work.backFromMove = true; }
+        boolean hadItsTurn = work.move != null && recalls.noneComingBack(order);
+        if (hadItsTurn) {
+            moves.end(order, work);
+            work.backFromMove = true;
+        }
         long size = caps.routable(order) - work.waiting.blockedSize();
         if (size <= 0 || (!tactics.tradesPastUnknown() && hasPendingChild(order))) {
             return List.of();
@@ -445,7 +449,8 @@ public final class Routing implements Decisions.Decider {
         gateway.proposed(routed, child, end);
         effects.proposed(routed, child);
         allowance.routed(routed);
-        work.backFromMove = false; work.backoff.sending(book.venue(), time.nowNs());
+        work.backFromMove = false;
+        work.backoff.sending(book.venue(), time.nowNs());
         if (work.amendmentChildren > 0) {
             work.amendmentChildren--;
             proposals.propose(new OrderEdit.RaiseChildCap(order.number(), ""));
