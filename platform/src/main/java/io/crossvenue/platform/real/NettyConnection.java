@@ -63,7 +63,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         ByteBuf bytes = gathered;
-        if (bytes != null) {
+        // Without epoll, Netty cannot write to a channel that has left its loop. The bytes leave once it has joined one.
+if (bytes != null && (!leavingSoon || channel.isRegistered())) {
             gathered = null;
             int size = bytes.readableBytes();
             unwrittenBytes.addAndGet(size);
@@ -103,16 +104,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         // Netty queues a task for this, so the one below runs straight after it, however long the queue is.
         channel.deregister();
         loop.execute(() -> {
-            leavingSoon = false;
-            flush();
-            if (closedHere || !channel.isActive()) {
+            leavingSoon = false; if (closedHere || !channel.isActive()) { flush(); // Only to free the buffer.
+
                 inactive = true;
                 deliver();
-            } else if (backlogBytes() > 0) {
+            } else if (unwrittenBytes.get() > 0) {
                 // This thread may have queued a task to write the rest, which must not run beside another thread's
                 // writes.
-                loop.eventLoop().register(channel);
-                channel.flush();
+                loop.eventLoop().register(channel); flush(); channel.flush();
             } else {
                 stopDelivering();
                 join((NettyLoop) target, leaving.get());
@@ -137,8 +136,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
         moving = false;
         inactive |= !channel.isActive();
         pauseReading(false);
-        channel.flush();
-        next.opened(this);
+        flush(); channel.flush(); next.opened(this);
     }
 
     @Override

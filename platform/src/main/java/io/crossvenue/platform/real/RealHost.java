@@ -62,7 +62,12 @@ public final class RealHost implements Host, AutoCloseable {
     private volatile long skewMicros;
     private volatile TlsProvider tlsProvider = TlsProvider.JDK;
 
-    /** For the networks and ports that are made from now on. It is the JDK until then. */
+    private volatile boolean epoll = Epoll.isAvailable();
+
+/** For tests: later loops use the JDK's selector, as they do wherever Netty's epoll cannot load. */
+void avoidEpoll() { epoll = false; }
+
+/** For the networks and ports that are made from now on. It is the JDK until then. */
     public void useTls(TlsProvider provider) {
         tlsProvider = provider;
     }
@@ -81,7 +86,7 @@ public final class RealHost implements Host, AutoCloseable {
         EventLoop loop = new SingleThreadIoEventLoop(
                 null,
                 new DefaultThreadFactory(name),
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
+                epoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASKS_BETWEEN_READS_MS);

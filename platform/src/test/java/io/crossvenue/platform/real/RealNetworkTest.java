@@ -1,5 +1,7 @@
 package io.crossvenue.platform.real;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -214,8 +216,8 @@ class RealNetworkTest {
         assertThat(dialler.opened).isNotDone();
     }
 
-    @Test
-    void noByteIsLostWhileSocketsKeepChangingThreads() throws Exception {
+    @ParameterizedTest @ValueSource(booleans = {true, false}) void noByteIsLostWhileSocketsKeepChangingThreads(boolean epoll) throws Exception { if (!epoll) { host.avoidEpoll(); }
+
         RoamingEcho.check(host, null);
     }
 
