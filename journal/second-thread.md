@@ -23,7 +23,7 @@ No method of our own had over 2% by itself. The same commands cost several times
 | **Move every socket but the order sessions', while the thread is full** | Chosen. |
 
 Only bytes cross, so every handler stays on the shard's thread and needs no lock. The second thread reads at most about 64 KiB ahead on each socket, and what waits to be written counts in the sender's backlog.
-The sockets leave when the thread has computed for 80% of 100 ms, and return after a second below 55%. A shard with room pays for no second wake-up. Half of a campaign's seeds move them, and half of those keep moving them.
+The sockets leave when the thread has computed for 95% of 100 ms, and return after a second below 80%. With 80% and 55%, a cold start left them away from a thread that was 70% full, for 0.27 cores. A shard with room pays for no second wake-up. Half of a campaign's seeds move them, and half of those keep moving them.
 
 ## Measured
 One shard took 2,600 orders a second of `big-night`'s traffic on 14 cores of a busy host, which kept its thread about 90% full. The settings changed every 3 s within one run, whose audit was clean.
@@ -38,8 +38,17 @@ Each row is the mean of four windows of 2 s, and of three in the last. CPU is in
 | None | Rests of 0.25 ms during commits | 350 | 0 | 1,302 | 5.4 / 27 |
 | All | The same | 347 | 158 | 1,556 | 3.6 / 13 |
 
-We expected the leader's thread to fall by the system calls' share. It hardly fell, since it spent the time on more and smaller turns. What the second thread buys is a shorter queue, for 14% more CPU.
-The longer cycle saved 9% for under a millisecond, so [the cycle](cycle.md) now reaches its full length at 4,000 orders a second, and not 8,000. Rests during commits saved nothing.
+A second such run kept the order sessions at home, as the product does. Its rows have four or five windows.
+
+| Sockets moved | Cycle, ms | Leader's thread | Second thread | Total | To an acknowledgement, p50 / p99 ms |
+|---|--:|--:|--:|--:|--:|
+| None | 0.6 | 355 | 0 | 1,352 | 6.6 / 26 |
+| Links and feeds | 0.6 | 344 | 111 | 1,500 | 5.2 / 37 |
+| None | 1.5 | 357 | 0 | 1,308 | 6.1 / 20 |
+| Links and feeds | 1.5 | 347 | 111 | 1,438 | 4.5 / 24 |
+
+We expected the leader's thread to fall by the system calls' share. It hardly fell, since it spent the time on more and smaller turns. **As it stands, the second thread takes 1.5 ms off the median and nothing off the p99, for 10% more CPU.** So it is used only on a thread with no room left. What it adds to the most that a shard can take was not measured.
+The longer cycle saved 3 to 9% for under a millisecond, so [the cycle](cycle.md) now reaches its full length at 4,000 orders a second, and not 8,000. Rests during commits saved nothing.
 
 **One shard is still far from 10,000 parents a second.** On that host, before the second thread, `order-path` held 4,000, and took only 2,700 when it was offered more. The rest of the thread is decisions and ledgers, which only a split by contract could share out.
 

@@ -63,8 +63,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter implements Conn
     @Override
     public void flush() {
         ByteBuf bytes = gathered;
-        // Without epoll, Netty cannot write to a channel that has left its loop. The bytes leave once it has joined one.
-if (bytes != null && (!leavingSoon || channel.isRegistered())) {
+        // Without epoll, Netty cannot write to a channel that has left its loop. The bytes leave once it has joined
+        // one.
+        if (bytes != null && (!leavingSoon || channel.isRegistered())) {
             gathered = null;
             int size = bytes.readableBytes();
             unwrittenBytes.addAndGet(size);
@@ -104,14 +105,18 @@ if (bytes != null && (!leavingSoon || channel.isRegistered())) {
         // Netty queues a task for this, so the one below runs straight after it, however long the queue is.
         channel.deregister();
         loop.execute(() -> {
-            leavingSoon = false; if (closedHere || !channel.isActive()) { flush(); // Only to free the buffer.
+            leavingSoon = false;
+            if (closedHere || !channel.isActive()) {
+                flush(); // Only to free the buffer.
 
                 inactive = true;
                 deliver();
             } else if (unwrittenBytes.get() > 0) {
                 // This thread may have queued a task to write the rest, which must not run beside another thread's
                 // writes.
-                loop.eventLoop().register(channel); flush(); channel.flush();
+                loop.eventLoop().register(channel);
+                flush();
+                channel.flush();
             } else {
                 stopDelivering();
                 join((NettyLoop) target, leaving.get());
@@ -136,7 +141,9 @@ if (bytes != null && (!leavingSoon || channel.isRegistered())) {
         moving = false;
         inactive |= !channel.isActive();
         pauseReading(false);
-        flush(); channel.flush(); next.opened(this);
+        flush();
+        channel.flush();
+        next.opened(this);
     }
 
     @Override

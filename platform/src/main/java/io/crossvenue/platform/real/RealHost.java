@@ -64,10 +64,12 @@ public final class RealHost implements Host, AutoCloseable {
 
     private volatile boolean epoll = Epoll.isAvailable();
 
-/** For tests: later loops use the JDK's selector, as they do wherever Netty's epoll cannot load. */
-void avoidEpoll() { epoll = false; }
+    /** For tests: later loops use the JDK's selector, as they do wherever Netty's epoll cannot load. */
+    void avoidEpoll() {
+        epoll = false;
+    }
 
-/** For the networks and ports that are made from now on. It is the JDK until then. */
+    /** For the networks and ports that are made from now on. It is the JDK until then. */
     public void useTls(TlsProvider provider) {
         tlsProvider = provider;
     }

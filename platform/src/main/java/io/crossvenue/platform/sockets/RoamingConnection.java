@@ -64,7 +64,8 @@ final class RoamingConnection implements Connection, Connection.Handler {
 
     private Handler leaveFor(Loop second) {
         atHome = false;
-        mayHaveUnread = true; noteBacklog();
+        mayHaveUnread = true;
+        noteBacklog();
         visit = new Visit(second, socket(), unread, () -> loop.execute(this::deliver));
         return visit;
     }

@@ -24,7 +24,7 @@ public final class SocketThreads {
      * @param calmShare they return once it has computed for less than this at ten looks in a row
      */
     public record Rule(double fullShare, double calmShare, long lookEveryNs) {
-        public static final Rule DEFAULT = new Rule(0.8, 0.55, 100_000_000);
+        public static final Rule DEFAULT = new Rule(0.95, 0.8, 100_000_000);
 
         public Rule {
             if (lookEveryNs <= 0) {

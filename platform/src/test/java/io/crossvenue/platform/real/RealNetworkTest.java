@@ -1,7 +1,5 @@
 package io.crossvenue.platform.real;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class RealNetworkTest {
@@ -216,7 +216,12 @@ class RealNetworkTest {
         assertThat(dialler.opened).isNotDone();
     }
 
-    @ParameterizedTest @ValueSource(booleans = {true, false}) void noByteIsLostWhileSocketsKeepChangingThreads(boolean epoll) throws Exception { if (!epoll) { host.avoidEpoll(); }
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noByteIsLostWhileSocketsKeepChangingThreads(boolean epoll) throws Exception {
+        if (!epoll) {
+            host.avoidEpoll();
+        }
 
         RoamingEcho.check(host, null);
     }
