@@ -50,3 +50,5 @@ The argument is that of the witness in memory, with the operator's promise in pl
 
 - Syncing both devices at once would save a wait. But a power cut could then leave the witness ahead of the log, which looks like an old disk, in just the case that this is for.
 - It replaces the witness in memory. With both, a router that ran for a while without the setting would leave a lasting witness that is behind its life. As it is, changing the setting costs one recovery, which ends that life.
+
+On 14 cores of their own, at 50 orders a second beside 1,000 resting ones, the first order was taken 1.7 s after a start with a venue away, and 1.4 s after one with a router dead. That was one run, with a clean audit. On two crowded cores it took 9.8 and 7.6 s.

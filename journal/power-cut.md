@@ -109,3 +109,12 @@ These are from one profile of the router that became leader after `outage`'s kil
 
 The leader's thread was then 87% busy for five seconds, at about 1,200 orders a second, and no method of its own took over 4% of that. So the target of 6 s is out of reach of small changes:
 2 s down and 2.5 s of starting leave 1.5 s for 4,000 orders, on code that is still being compiled.
+
+## Beside 0.4.0 on 32 quiet cores
+**The recovery is slower than 0.4.0's,** which the one pair above did not show. These runs alternated, with the leader killed at second 5 and all routers at second 20. Every audit passed.
+The new code is `bbedbe5a`, with the fix to the rehearsal from `0dd94db8`. The cause was not traced, and `HeadStart` was not timed by itself.
+
+| Seeds 91021 to 91023 | Failover's gap in acknowledgements, ms | In children | First acknowledgement after the outage, s | Normal, s | Refused |
+|---|---|---|---|---|---|
+| 0.4.0 | 47, 71, 75 | 77, 76, 90 | 4.4, 4.9, 4.5 | 8, 10, 8 | 65, 152, 87 |
+| New | 74, 79, 82 | 84, 89, 96 | 6.0, 5.0, 4.8 | 14, 10, 13 | 207, 53, 95 |
