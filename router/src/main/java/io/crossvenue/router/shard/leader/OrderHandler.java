@@ -47,6 +47,7 @@ public final class OrderHandler {
     private final CommittedLedger committed;
     private final ArchiveLookup lookup;
     private final EntryDeadline deadline;
+    private final Consumer<Caller> takeAgain;
     private final AnswerOptions options;
 
     /** What the archive has under an id, under a cancel with that id, and as the trader's holding. */
@@ -57,7 +58,9 @@ public final class OrderHandler {
             LeaderTerm term,
             CommittedLedger committed,
             ArchiveLookup lookup,
-            EntryDeadline deadline) {
+            EntryDeadline deadline,
+            Consumer<Caller> takeAgain) {
+        this.takeAgain = takeAgain;
         this.context = context;
         options = context.settings().answers();
         host = context.host();
@@ -83,7 +86,11 @@ public final class OrderHandler {
     private void submit(Caller caller, Call.Submit call) {
         OrderKey key = call.key();
         check(caller, key, (earlier, checked) -> {
-            if (earlier == null) {
+            if (earlier == null && ahead().history().restart().closed()) {
+                // A loss closed the shard while this waited for the archive. Only the venues' lists can tell a repeat.
+                term.after(0, () -> takeAgain.accept(caller));
+                return;
+            } else if (earlier == null) {
                 requireNotForgotten(key);
                 raiseEpoch(caller);
             }

@@ -54,7 +54,8 @@ final class LeaderService {
                 term,
                 new CommittedLedger(() -> committed),
                 lookup,
-                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()));
+                new EntryDeadline(term, archive, context.settings().archive().retentionMillis()),
+                this::take);
         new Housekeeping(context.settings(), term, committed, archive).start();
         if (committed.ids().shard() == 0) {
             new ClockAlerts(term, context.clock().wrong()).start();
