@@ -50,7 +50,7 @@ These are single runs of seed 820701 on real processes, each with the profiler o
 
 **These runs did not collapse, but the target of 130 ms is missed.** The thread is still about 90% full. The burst's orders set the p99, and a third of the slowest of them sent no child at all.
 They probably wait for size that moving orders hold, since an order may not end short while that could come free. We did not try to end that wait sooner.
-`hot-contract` had a p99 of 106 ms in one such run (`f5a30706`, seed 61301), against a target of 100.
+`hot-contract` had a p99 of 106 ms in one such run (`f5a30706`, seed 61301), and of 115 in one with no profiler (the routing of `7e40f1c5`, seed 61302), against a target of 100.
 
 These are paired simulated seeds, of 0.4.0 and then `94f72d3d`, with standard errors. The first three seeds of `standing-book` were also used for tuning.
 
@@ -61,4 +61,5 @@ These are paired simulated seeds, of 0.4.0 and then `94f72d3d`, with standard er
 | A crowd that we did not tune to | 61401 to 61403 | 861 → 155 | -3.3 ± 2.5% | -1.3 ± 0.8 | +0.9 ± 1.3 |
 
 The last has 15,000 standing orders within 2 to 8 cents of the market on six contracts, four venues, and a burst of 1,500 sells. **It does not show that the price is kept.**
-It ran before the changes to refills in `82d4f17d` and `8698a3a0`. Without those, three seeds of `standing-book` lost 1.1 ± 0.4% of surplus.
+That row is from before the changes in `82d4f17d` and `8698a3a0`. With the routing of `7e40f1c5`, it lost 3.9 ± 4.2% of surplus and 2.0 ± 2.3 points of `fillShare`.
+Before those two changes, three seeds of `standing-book` lost 1.1 ± 0.4% of surplus.

@@ -10,3 +10,5 @@
 | A little of that size left. | The order had given up its place, and then judged the rest too small to take. | Its first round takes whatever there is. |
 
 `OlderOrdersFirstTest` has each case.
+
+A move's claim still yields to nobody, as a child's does not. Earlier orders that wait are asked before the move begins, and the moving order has given up its place for that size.
