@@ -48,9 +48,11 @@ Clients that try every router queue in their own connections, and took about 5 s
 One audited run, at `1d5bece5` on 11 crowded cores, offered 18,000 a second for 30 s, from clients that try every router. Those cores had refused some orders at 7,000 while still cold.
 It took about 7,400 a second, with no election and a clean audit, and acknowledgements were normal 2 s afterwards. Its best rate was not measured.
 
+Another, at `8a4c8c40` on 14 cores, went from 8,000 a second to 24,000 for 30 s, and then to 6,000. It took about half, with no election and a clean audit. From 5 s afterwards the p99 was 25 ms. The seconds before that were not timed apart.
+
 ## Still open
 
-**`ten-desks` still collapses.** One run at `b7364830` on 32 AMD EPYC cores, with seed 4310 and 38 timed seconds, refused 117,785 of 358,390 orders. It had no election, and failed its audit with 72,447 `late-final` and 54 `not-final`.
+**`ten-desks` collapsed.** One run at `b7364830` on 32 AMD EPYC cores, with seed 4310 and 38 timed seconds, refused 117,785 of 358,390 orders. It had no election, and failed its audit with 72,447 `late-final` and 54 `not-final`.
 The host withheld about one core on average. Orders were still ending 30 s after the traffic, at a median of over 30 s after they were due.
 
 [Storms of moving traders](storms-of-moves.md) has the causes, the fixes and the later runs.

@@ -39,11 +39,24 @@ These are `ten-desks` with 38 timed seconds on 32 AMD EPYC cores, one run each. 
 | | 4311, 2 GB | 9 | 151,980 | 4,947 | Drained within 2 s. |
 | `f2503d9f` | 4310, 2 GB | 511 | 262,129 | 8,147 | One load had 7,000 open after 17 s. |
 | | 4311, 8 GB | 354 | 173,443 | 5,746 | Drained before the traffic ended. |
+| `4ddf210a` | 4320, 8 GB | 11 | 108,149 | 1,777 | The storm was over by second 35. |
+| The same, with eight cores for each router alone | 4321, 8 GB | 24 | 28,124 | **None** | No order was repeated for a move. |
+| The same on shared cores, after a ramp of 45 s | 4322, 8 GB | 20 | 3,942 | **None** | The refusals came with the burst. |
+
+The last three had one, two and no elections. After the ramp, one load's `ioc` orders had a p99 of 130 to 250 ms in each 5 s before the burst. **The aim of none refused and a p99 under 200 ms is missed.**
+
+## Still open
+
+A storm still begins when cold routers are offered the full rate at once, on cores that they share with the load and the venues. It ends once their code is compiled, but some orders have ended late by then.
+On 14 cores, which is under half of what the scenario needs, it lasted for the whole run. There the routers also reached their limit of open files, and connections timed out.
+
+The rehearsal could be extended to the HTTP and FIX ports, since it is their first seconds that set the traders moving.
 
 ## What failed
 
-- **The first `ApiEventLoop` spun** for 1 ms in each turn, since Netty's `hasTasks` counts those for the end of the turn. That cost about a core a router, and is in the runs on 14 cores that followed the first fix.
+- **The first `ApiEventLoop` spun** for 1 ms in each turn, since Netty's `hasTasks` counts those for the end of the turn. That cost about a core a router, and is in most of the runs on 14 cores.
 - **Slices of submits** (`2da323df`, reverted). An API thread began 32 to 128 submits in a turn, to keep its probes quick. On 14 cores the traders moved all the same, and new connections then took the threads' time.
   About 600 orders a second were acknowledged, and hardly any were refused.
+- **Eight API threads and six compilers,** at `8f5b7d77` with seed 4320, had 632 `late-final` and 143,545 refused, with 119 s withheld. That is no clear gain over the run of `4ddf210a` beside it, so it was not kept.
 - **Starting Java's flight recorder in a running router** made it compile everything again, and halved its rate.
-- **The guess of a follower that falls behind** was wrong. Followers' threads took under a fifth of a core each.
+- **The guess of a follower that falls behind** was wrong. Followers' threads took under a quarter of a core each.
