@@ -57,7 +57,11 @@ public record Adjustment(
     public Adjustment undo(String operator) {
         Refusal.require(
                 !isUndo(), "an undo cannot be undone; to have the adjustment back, book it again under a new id");
-        return new Adjustment(id + UNDO, trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried);
+        return new Adjustment(undoId(), trader, contract, venue, -size, price, -feeMicros, "", operator, 0, carried);
+    }
+
+    String undoId() {
+        return id + UNDO;
     }
 
     public boolean isUndo() {

@@ -57,13 +57,17 @@ public final class Adjustments {
                 .toList();
     }
 
-    /** Whether the change books only what has been booked. */
+    /** Whether the change books only what has been booked, and still stands. */
     public boolean repeatedBy(DeskChange change) {
         return change instanceof DeskChange.Adjust adjust
                 && adjust.rows().stream().allMatch(asked -> {
                     Adjustment booked = get(asked.id());
-                    return booked != null && booked.sameTermsAs(asked);
+                    return booked != null && booked.sameTermsAs(asked) && !isUndone(booked);
                 });
+    }
+
+    boolean isUndone(Adjustment booked) {
+        return get(booked.undoId()) != null;
     }
 
     /** An id that has been booked stays as it is. */
