@@ -150,7 +150,7 @@ Another model-run reviewer, who wrote none of these changes, checked them later.
 | The simulator's `Restore` | It erased the lasting witnesses too, after six seeds had ended with no leader. | The old check was wrong there: a lasting witness shows the restore, so the shard rightly waits for `--accept-loss`. Those six seeds were not replayed, but fresh ones do that. The change was **looser than needed**, since it never tried that case. Now the witnesses first stay, and the cluster must send no child and name that step. The old checks follow without them. |
 | `SharedLimitsTest` | It spread its orders out, after 1,500 at once had failed. | **Looser, and the test was right.** [The router is fixed](shared-limits.md#a-burst-of-resting-orders), and the burst is back with its bounds. |
 | `OneShardAwayTest`, the kill after a power cut | It uses `rescue.key`, and is unmarked. | Different by design, and it also checks the other shard. It skips the HTTP gate, which at first refused that key. On real processes, with shard 0 restored to before a revocation, the revoked key got 503 and then 401, and `rescue.key` stopped the desk. |
-| `OneShardAwayTest`, the cancel | It now requires the 503 that it was marked for. | **The wish was given up, and nothing was fixed.** The 503 is true, and [serving the cancel could serve a revoked key](desk-leads.md). The README lists it as a limit. |
+| `OneShardAwayTest`, the cancel | It now requires the 503 that it was marked for. | **The wish was given up, and nothing was fixed.** The 503 is true, and [serving the cancel could serve a revoked key](desk-leads.md). The known issues list it as a limit. |
 | `HttpApiTest` | A handover sent `{}` in place of no body. | **Looser:** 0.4.0's clients send none. It now sends both, and a body may be left out only where the document does not require one. |
 | `HeldUpRequestsTest` | `slowDown` need not be dated. | As strict. It is a fault hook, like the four beside it. |
 | `InheritanceTest` | Its set-up follows the new classes. | As strict. No assertion changed. |
@@ -203,10 +203,10 @@ Another model-run reviewer, who wrote none of these changes, compared 761e8908 w
 | Check | What had changed | Verdict |
 |---|---|---|
 | `BatchingTest` | Gaps and naps became cycles and turns, and three tests are new. | As strict. But its bounds follow the defaults, so it did not object when the longest gap grew from 2 to 3 ms, and a turn from 0.4 to 1 ms. |
-| `FloodsEndTest` | Its expected failure is unmarked, and its model gained dismissals. | As strict: the rates, the patience and the bound are the same, and an order in doubt ends only on a final answer. **The model is kinder than a real leader,** since a dismissal needs no commit, never fails, and is assumed to cost a 25th of an order. So it does not show that a real flood ends on five cores. |
+| `FloodsEndTest` | Its expected failure is unmarked, and its model gained dismissals. | As strict: the rates, the patience and the bound are the same, and an order in doubt ends only on a final answer. **The model is kinder than a real leader,** since a dismissal needs no commit, never fails, and is assumed to cost a 25th of an order. So it does not show that a real flood ends on five cores. The model [has since gained those costs](#after-34b47bb2). |
 | `FloodTest`, `OrderQueueTest` | Each gained a test. | Stricter. |
 | `ThrottleTest` | Its counts follow a window that moves faster, and two tests are new. | Different by design, and as exact. **One promise is weaker:** a far leader was always given 64 orders at once, and now gets 200 a second, which is 8 at the old test's delay of 40 ms. |
-| `FailureDetectionTest`, `StarvedRouterTest` | The first only gained tests, and the second is new. | Stricter. Two of their tests failed for a while, and were met by changing the router alone. With strain turned off, two of the first's new tests fail, as they should. Neither times [the pause of a leader that is still overloaded](elections-under-load.md#what-it-costs-a-failover). |
+| `FailureDetectionTest`, `StarvedRouterTest` | The first only gained tests, and the second is new. | Stricter. Two of their tests failed for a while, and were met by changing the router alone. With strain turned off, two of the first's new tests fail, as they should. Neither times [the pause of a leader that is still overloaded](elections-under-load.md#what-it-costs-a-failover). A later test does. |
 | The campaign's starved leader | New. `FaultRecord` counts it as a pause. | No other fault gains an excuse. It excuses what any fault does for 3 s after its start and its end, and a child that is held up meanwhile. The router still counts towards a majority, so it excuses less than a pause. The price check does not hold an order to its full size in that time. |
 | `SetupGenerator` | It draws turns in a cycle in place of a nap, and also the followers' pace and the hold of ends. | As strict. A rest can now be 1.7 ms, where a nap was at most 1. Seeds with a burst may now flood sooner, and dismiss at once. That draw and the starved leader's shift later draws, so a seed that is kept for an old bug may no longer take its old course. |
 | `lab.load` | It writes requests as bytes, once they have a connection. | Cheaper, and no kinder. It sends the same headers and bodies, and its timing, patience and repeats are unchanged. |
@@ -220,6 +220,34 @@ No second reviewer has read these yet.
 |---|---|
 | `RefillsTest` | Its times follow the new rule, which has no cap. One case finds 2,500 where it found 5,000, so that its time is still up within the test. |
 | `ReasonsTest`, a standing order that keeps finding a little size | Each refill is given 30 ms for 2, since small pieces are now gathered. Its assertions are the same. |
+
+## After 34b47bb2
+A model-run reviewer who wrote none of these changes compared each with what it replaced. It wrote the mends, and nobody else has checked those.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `FaultRecord`, after seed 44830038 failed | A shard with no working majority counts as away until it hears every router in use. | The old check was wrong. Those disks could be copies from before a move, the newest log could then be on any router, and the manual promises the wait. The seed was not replayed. |
+| `lab.load` | Each floor dials from its own loopback address. | No kinder to a router, which only logs the address. But **it flatters a comparison with 0.4.0,** whose own load runs out of ports in a storm of reconnections, and then takes cores from the routers. |
+| `FailureDetectionTest`, three starved routers | A new case's 1,000 ms became 800 to notice and 700 to elect, after it had failed. | The first bound was wrong: another test has such routers bear a pause of 500 ms, and their election takes about 500 more. It was **looser than needed,** and is now 750 and 550. The other two cases are stricter. |
+| `FloodsEndTest` | Its model has connections, commits and lost verdicts, and its costs are fitted to a real run. | Stricter, and a new test requires it to be no kinder than that run. It imitates `Dismissals`, which only `FloodTest` runs. |
+| `FloodTest` | A first attempt may be dismissed too. | Different by design, and as exact. An order that was refused before dismissals began must still enter. |
+| The price check's holds and claims | Both excuse less, but the claim of a child with no end in the record now counts. | That is right, since a router cannot know that the child will never end. The claim lapses as soon as any other, which a test shows. |
+| `SizeCaps.besideCloses` | It excuses only while the close is unanswered. | Stricter, except that any rate-limited request had become an excuse. Only a query is again. |
+| `ClosingCheck` | A bust is excused only until the close could have been withdrawn. | Stricter. |
+| `HoldingsCheck` | Unchanged, but new orders make no holdings. | **It compared empty tables.** It now fails on any holding. The campaign no longer tests the copying of holdings, which only an upgrade needs. The archive's scripted tests do. |
+| `IdleOrdersTest` | The resting order no longer slept before the claim, since it now goes first. | **Looser.** With rounds no longer started by an offer, every test in `core.lead` passed. A new case fails then. |
+| `RoutingTest` | A claim no longer had to outlast 5 ms of a lagging feed. | **Looser,** and needlessly. The wait is back. |
+| `KeptAlertsTest` | It is given each alert's kind. | **Looser,** since nothing checked a real bust's or settlement's kind. Two tests now do. |
+| `VenueAwayAtStartTest` | It ignored the new alerts of failed logons. | **Looser than needed.** It counts them. |
+| `FractionsTest` | The split of 31 and 69 became 30 and 70. | The old answer cost 0.26 cents more. One new row gives up 3.1 cents by design, to keep a whole child's price 11 cents lower. |
+| `RefillsTest`, `OwnOrdersTest`, `DeskEditorTest`, `BatchingTest` | Their figures follow longer waits, a crowd that returns whole, steps of 100 rows and a longer cycle. | Different by design, and as exact. An upload now uses five times as many of the desk's 10,000 lines of history. |
+| `ReasonsTest` | It waits 30 ms for each refill's child, in place of 2. | As strict. Its 600 children meet a cap that counts children, and not time. |
+| `FixRecoveryTest` | The empty mass status names a known contract. | As strict, and a new test refuses the unknown one. |
+| `BestSplitTest`, `DeskForkTest`, `CampaignTest`, `AdapterContract` | Two marks went, and cases, seeds and assertions were added. | Stricter. |
+| `RoamingSocketsTest` | A held-up child must be written at once, where it had to be dropped. | Different by design, since order sessions no longer change threads. |
+| `SystemdTest` | `RebootSignsTest` replaces it. | Different by design. The answer only decides whether a witness is left with a peer, and either choice is safe. |
+| `SetupGenerator` | It draws scarce sessions, and sockets that change threads. | No draw went, and none shifted. No scenario's settings changed. |
+| `PositionCommandsTest` | The reviewer's own change: booking an undone id again must be refused. | The old test required a success that booked nothing. The position must still be unchanged. |
 
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.

@@ -81,7 +81,8 @@ class PositionCommandsTest {
         String undone = terminal.ok("admin unadjust wrong");
 
         assertThat(terminal.ok("admin unadjust wrong")).isEqualTo(undone);
-        assertThat(terminal.refused("admin adjust T0 C5 alder 100 0.05 --fee 1 --id wrong")).contains("has been undone");
+        assertThat(terminal.refused("admin adjust T0 C5 alder 100 0.05 --fee 1 --id wrong"))
+                .contains("has been undone");
         assertThat(terminal.ok("positions C5")).isEqualTo(before);
         assertThat(terminal.refused("admin unadjust wrong~undo")).contains("book it again under a new id");
         assertThat(terminal.refused("admin adjust T0 C5 alder 1 0.05 --id right~undo"))

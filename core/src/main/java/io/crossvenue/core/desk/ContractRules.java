@@ -49,7 +49,9 @@ public final class ContractRules {
                     "adjustment " + asked.id()
                             + " has been booked with other terms; to change it, undo it and use a new id");
         } else if (booked != null && desk.adjustments().isUndone(booked)) {
-            throw new Refusal(RefusalCode.ID_IN_USE, "adjustment " + asked.id() + " was booked and has been undone; to have it back, use a new id");
+            throw new Refusal(
+                    RefusalCode.ID_IN_USE,
+                    "adjustment " + asked.id() + " was booked and has been undone; to have it back, use a new id");
         }
         Desk.known("trader", desk::trader, asked.trader());
         Desk.known("venue", desk::venue, asked.venue());
