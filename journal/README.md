@@ -15,6 +15,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Firm claims](firm-claims.md)
 - [Waiting for refills](waiting-for-refills.md)
 - [Reaching past a leg](free-reach.md)
+- [The price against 0.4.0](price-against-0.4.0.md)
 - [Prices that run away](running-prices.md)
 - [Paying for speed](paying-for-speed.md)
 - [Holds and claims in the audit's price check](holds-in-the-audit.md)
