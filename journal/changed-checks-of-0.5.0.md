@@ -248,6 +248,7 @@ A model-run reviewer who wrote none of these changes compared each with what it 
 | `SystemdTest` | `RebootSignsTest` replaces it. | Different by design. The answer only decides whether a witness is left with a peer, and either choice is safe. |
 | `SetupGenerator` | It draws scarce sessions, and sockets that change threads. | No draw went, and none shifted. No scenario's settings changed. |
 | `PositionCommandsTest` | The reviewer's own change: booking an undone id again must be refused. | The old test required a success that booked nothing. The position must still be unchanged. |
+| The outside check's 410 | Also its own: an order with no `enterBy` may get one with the code `dismissed`. | The manual promises that answer, so this was a false alarm in waiting. Such an order must now never enter. |
 
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.

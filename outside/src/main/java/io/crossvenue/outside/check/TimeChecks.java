@@ -17,11 +17,14 @@ final class TimeChecks {
     static void enterBy(History history, Tally tally) {
         for (OrderHistory order : history.orders()) {
             String enterBy = order.terms.enterBy();
+            boolean gone = order.calls.stream().anyMatch(call -> call.status() == 410);
             if (enterBy == null) {
+                if (gone) {
+                    tally.expect(!order.entered(), "entered after a 410", order);
+                }
                 continue;
             }
             long deadline = Micros.parse(enterBy);
-            boolean gone = order.calls.stream().anyMatch(call -> call.status() == 410);
             boolean sentLate = order.intent.t() > deadline + LAG_MAX + history.clockSlack;
             tally.expect(
                     !((gone || sentLate) && order.entered()), "entered after a 410, or when first sent late", order);
@@ -80,7 +83,7 @@ final class TimeChecks {
         for (OrderHistory order : history.orders()) {
             String enterBy = order.terms.enterBy();
             for (Call call : order.calls) {
-                if (call.status() == 410) {
+                if (call.status() == 410 && (enterBy != null || !call.dismissed())) {
                     tally.expect(
                             enterBy != null && call.t() + slack >= Micros.parse(enterBy),
                             "410 before enterBy",

@@ -46,7 +46,7 @@ record Batch(List<Change> changes) {
                 JsonNode outcome =
                         answer.json().required(change.list()).required(read.merge(change.list(), 1, Integer::sum) - 1);
                 status = outcome.required("status").asInt();
-                detail = outcome.path("detail").textValue();
+                detail = status / 100 == 2 ? null : outcome.toString();
                 if (outcome.has("order")) {
                     saved.put(
                             change.clientOrderId(),

@@ -52,6 +52,11 @@ public sealed interface Event {
             return status / 100 == 2;
         }
 
+        /** Whether a flood refused the order for good, which needs no {@code enterBy}. */
+        public boolean dismissed() {
+            return status == 410 && detail != null && detail.contains("\"code\":\"dismissed\"");
+        }
+
         public boolean savedNothing() {
             return status / 100 == 4 || status == 503 || status == NO_CONNECTION;
         }

@@ -53,6 +53,19 @@ class PromiseTest {
     }
 
     @Test
+    void aDismissalNeedsNoTimeToEnterByButIsFinal() throws IOException {
+        Records records = new Records();
+        records.replace(520, ",\"enterBy\":\"1970-01-01T00:00:00.000521Z\"", "");
+        assertThat(Promise.MAJORITY_TIME.judge(records.read(folder)).verdict()).isEqualTo("BROKEN");
+
+        records.replace(530, "410", "410,'detail':'{\\'code\\':\\'dismissed\\'}'".replace('\'', '"'));
+        assertThat(Promise.MAJORITY_TIME.judge(records.read(folder)).examples()).isEmpty();
+
+        records.replace(920, "\"clientOrderId\":\"c\"", "\"clientOrderId\":\"e\"");
+        assertThat(Promise.ENTER_BY.judge(records.read(folder)).verdict()).isEqualTo("BROKEN");
+    }
+
+    @Test
     void aRunInWhichNothingTradedProvesNothing() throws IOException {
         Records records = new Records();
         records.dropVenueRecord();
