@@ -250,6 +250,10 @@ A model-run reviewer who wrote none of these changes compared each with what it 
 | `PositionCommandsTest` | The reviewer's own change: booking an undone id again must be refused. | The old test required a success that booked nothing. The position must still be unchanged. |
 | The outside check's 410 | Also its own: an order with no `enterBy` may get one with the code `dismissed`. | The manual promises that answer, so this was a false alarm in waiting. Such an order must now never enter. |
 
+## Claims of held-up children
+
+The audit's price check now counts [the claim of a child that filled late](bugs/audit-ignores-a-held-up-claim.md). No second reviewer has read this yet.
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** The size that the desk's takers claimed and did not get, because they fell short, or were rejected, lost or held up. */
 final class FailedClaims {
+    /** A child that took this long to reach the book was held up, even if it then filled. */
+    private static final long HELD_UP_MICROS = 1_000_000;
+
     /** What a router adds to a trip for jitter. */
     private static final long MARGIN_MICROS = 10_000;
 
@@ -27,8 +30,20 @@ final class FailedClaims {
     /** Children's round trips for each shard and venue, by when they ended. */
     private final Timelines<List<String>, Long> trips = new Timelines<>();
 
-    /** @param toldAt when word of the child's end left its venue, which may be never */
-    record Claim(long submittedAt, long sentAt, long toldAt, long price, long size) {}
+    /**
+     * @param toldAt when word of the child's end left its venue, which may be never
+     * @param size what the child never got
+     */
+    record Claim(long submittedAt, long sentAt, long toldAt, long price, long size, List<Line> fills) {
+        /** What the child had not got before that time. */
+        long sizeAt(long t) {
+            return size
+                    + fills.stream()
+                            .filter(fill -> fill.t >= t)
+                            .mapToLong(fill -> fill.size)
+                            .sum();
+        }
+    }
 
     FailedClaims(RunFacts run) {
         this.run = run;
@@ -39,13 +54,19 @@ final class FailedClaims {
         if (answered) {
             trips.add(List.of(shard, side.venue()), child.answeredAt, child.answeredAt - child.sentAt());
         }
-        if (child.order.ioc && child.filled < child.size) {
+        if (child.order.ioc && (child.filled < child.size || child.arrivedAt() - child.sentAt() >= HELD_UP_MICROS)) {
             long endedAt = child.done == null ? Spans.FOR_EVER : child.done.t;
             long toldAt = answered ? Math.max(endedAt, child.answeredAt) : endedAt;
             claims.add(
                     side,
                     child.sentAt(),
-                    new Claim(submittedAt, child.sentAt(), toldAt, child.order.price, child.size - child.filled));
+                    new Claim(
+                            submittedAt,
+                            child.sentAt(),
+                            toldAt,
+                            child.order.price,
+                            child.size - child.filled,
+                            child.fills));
         }
     }
 

@@ -134,11 +134,11 @@ final class PriceExcuses {
         return child.done != null && child.done.t + run.venue(child.order.venue).answerMicros() < t;
     }
 
-    /** What the children that came first had claimed during this time, and then did not get. */
+    /** What the children that came first had claimed during this time, and then did not get soon enough for {@link #takenAfterwards}. */
     private long aimedAt(Miss miss, long from, long t) {
         return claims.standing(miss, from, t)
                 .filter(claim -> cameFirst(miss, t, claim.submittedAt(), claim.sentAt()))
-                .mapToLong(Claim::size)
+                .mapToLong(claim -> claim.sizeAt(miss.until() + CLAIM_MICROS))
                 .sum();
     }
 

@@ -57,6 +57,9 @@ class PriceCheckTest {
                 named("an earlier order had only one round", holds(pays("0.52"), 4_950, 100, ",'workForMs':0", 5_012)),
                 named("an earlier order had sent its size elsewhere", holds(pays("0.52"), 4_950, 100, "", 5_001)),
                 named("it gave up on held size with time to spare", holds(unfilled(IOC), 4_950, 100, "", 5_400)),
+                named("a held-up child had claimed only part of it", heldUp(60, 4_990, 7_300)),
+                named("the same, and it traded just within two seconds", heldUp(60, 4_990, 6_995)),
+                named("a held-up child's claim had lapsed", heldUp(100, 4_850, 7_300)),
                 named("a failed child had claimed only part of it", claims(pays("0.52"), 4_990, 60, "0.50")),
                 named("a failed child had not reached the price", claims(pays("0.52"), 4_990, 100, "0.49")),
                 named("a failed child's claim had lapsed", claims(pays("0.52"), 4_850, 100, "0.50")),
@@ -186,6 +189,7 @@ class PriceCheckTest {
                 named(
                         "an earlier order held the offer, and then did better",
                         holds(pays("0.52"), 4_950, 100, "", 5_400)),
+                named("a held-up child had claimed it, and took it", heldUp(100, 4_990, 7_300)),
                 named("an earlier order's child had claimed it", claims(pays("0.52"), 4_990, 100, "0.50")),
                 named("it ended short while that claim stood", claims(unfilled(IOC), 4_990, 100, "0.50")),
                 named("the child that it waited for was out during both its dear rounds", waitsAfterPayingTwice(4_990)),
@@ -479,6 +483,16 @@ class PriceCheckTest {
                 .venue(sentMs, "birch", "order", "N-1", keys)
                 .done(5_100, "birch", "N-1", "rejected")
                 .report(5_101, "N", "cancelled", 0);
+    }
+
+    /** Birch holds up an earlier order's child, which then fills. */
+    private static RunRecords heldUp(long size, long sentMs, long filledMs) {
+        return offer(pays("0.52"), "0.50", 4_000, 6_000)
+                .order(sentMs - 2, "N", size)
+                .venue(sentMs, "birch", "order", "N-1", TAKER + ",'size':" + size)
+                .fill(filledMs, "birch", "N-1", size, "0.50", "0")
+                .done(filledMs, "birch", "N-1", "filled")
+                .report(filledMs + 1, "N", "filled", size);
     }
 
     /** Birch has read an earlier order's child, and still holds it up when its record ends. */
