@@ -128,6 +128,7 @@ class StateCheckTest {
     @Test
     void aRefusalThatAllShareEndsTheLeadersTermAndStopsNobody() {
         Order resting = rest();
+        awaitSameEntry();
         for (Routers.Node node : routers.nodes) {
             ledgerOf(node).apply(new ShardCommand.Evict(Long.MAX_VALUE), 0); // Every check for a repeat is now too old.
         }
@@ -141,6 +142,11 @@ class StateCheckTest {
         assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isZero();
         assertThat(routers.nodes).allMatch(node -> node.host.alive());
         assertThat(routers.order("resting").status()).isEqualTo(Status.CANCELLED);
+    }
+
+    /** A change that one replica makes before an entry and another after it is a real difference at that entry. */
+    private void awaitSameEntry() {
+        routers.await(() -> routers.nodes.stream().map(node -> shardOf(node).replica().status().appliedIndex()).distinct().count() == 1);
     }
 
     private Order rest() {
