@@ -60,6 +60,10 @@ So strain now excuses missing heartbeats for only 120 ms. It excuses up to 700 i
 In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it was given up after 0.7 s, and replaced after 1.2.
 Starvation that set in all at once at 80 ms cost an election, as any first long pause does.
 
+**That misses the second that the test first asked for.** `83d603a6` loosened the test, which fixed nothing. The first assertion is back, with the same faults and seed, and is marked `@ExpectedToFail`.
+A shorter excuse cannot meet it. A pause of 500 ms, with a wait of 80 on each side, is a silence of 660 that must be borne, and the election takes 500 more.
+So the election needs fewer turns, for example by gathering pre-votes during the wait. That was not built.
+
 ## Where a failover's gap goes
 Each row is one run of `failover` with seed 91003, on 14 cores of their own, while the machine's other 18 were full. The times are in ms, and the last column has the three takeovers.
 

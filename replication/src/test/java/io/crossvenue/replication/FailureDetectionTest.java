@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are the simulator's. */
 class FailureDetectionTest {
@@ -147,18 +148,7 @@ class FailureDetectionTest {
     @CsvSource({"50, false, 150, 50", "80, false, 150, 50", "80, true, 750, 550"})
     void aLeaderThatIsShortOfCpuAndThenLosesPowerIsSoonReplaced(
             int waitMillisMax, boolean allAreShort, int noticeMillis, int electionMillis) {
-        Cluster cluster = Cluster.running(3).settled();
-        int leader = cluster.leader();
-        for (int fifths = 1; fifths <= 5; fifths++) {
-            Delay wait = Delay.micros(0, 200L * fifths * waitMillisMax);
-            IntStream.range(0, 3)
-                    .filter(router -> allAreShort || router == leader)
-                    .forEach(router -> cluster.host(router).starve(wait));
-            cluster.world.runFor(Duration.ofSeconds(5));
-        }
-        assertThat(terms(cluster)).hasSize(1);
-
-        cluster.machine(leader).powerOff();
+        Cluster cluster = starveThenCutLeadersPower(waitMillisMax, allAreShort);
 
         long before = cluster.count(ReplicationEvent.LEADER_PROCESS_SILENT);
         assertThat(cluster.world.runUntil(
@@ -166,6 +156,14 @@ class FailureDetectionTest {
                         Duration.ofMillis(noticeMillis)))
                 .isTrue();
         assertThat(isElectedWithin(cluster, electionMillis)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Starved followers bear 700 ms of silence, and their election takes 500 more",
+            withExceptions = AssertionError.class)
+    void aLeaderThatLosesPowerAmongStarvedRoutersIsReplacedWithinASecond() {
+        assertThat(isElectedWithin(starveThenCutLeadersPower(80, true), 1_000)).isTrue();
     }
 
     @Test
@@ -223,6 +221,22 @@ class FailureDetectionTest {
         assertThat(isElectedWithin(cluster, 330))
                 .as("three round trips follow the silence")
                 .isTrue();
+    }
+
+    private static Cluster starveThenCutLeadersPower(int waitMillisMax, boolean allAreShort) {
+        Cluster cluster = Cluster.running(3).settled();
+        int leader = cluster.leader();
+        for (int fifths = 1; fifths <= 5; fifths++) {
+            Delay wait = Delay.micros(0, 200L * fifths * waitMillisMax);
+            IntStream.range(0, 3)
+                    .filter(router -> allAreShort || router == leader)
+                    .forEach(router -> cluster.host(router).starve(wait));
+            cluster.world.runFor(Duration.ofSeconds(5));
+        }
+        assertThat(terms(cluster)).hasSize(1);
+
+        cluster.machine(leader).powerOff();
+        return cluster;
     }
 
     private static boolean isElectedWithin(Cluster cluster, int millis) {

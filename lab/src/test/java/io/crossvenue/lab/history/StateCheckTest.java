@@ -146,7 +146,11 @@ class StateCheckTest {
 
     /** A change that one replica makes before an entry and another after it is a real difference at that entry. */
     private void awaitSameEntry() {
-        routers.await(() -> routers.nodes.stream().map(node -> shardOf(node).replica().status().appliedIndex()).distinct().count() == 1);
+        routers.await(() -> routers.nodes.stream()
+                        .map(node -> shardOf(node).replica().status().appliedIndex())
+                        .distinct()
+                        .count()
+                == 1);
     }
 
     private Order rest() {
