@@ -151,6 +151,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Checks that changed with release 0.3.0](changed-checks.md)
 - [The checks of 0.4.0](checks-of-0.4.0.md)
 - [Checking the promises from outside](fault-checks.md)
+- [Following the manual as a newcomer](following-the-manual.md)
 - [A lab that does not hide the routers](lab-cost.md)
 - [Wrong answers that no router can prevent](limits-with-no-fix.md)
 - [The load client and the audit](load-and-audit.md)
