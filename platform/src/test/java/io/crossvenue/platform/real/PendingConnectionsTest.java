@@ -2,7 +2,13 @@ package io.crossvenue.platform.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.local.LocalChannel;
+import io.netty.channel.local.LocalIoHandler;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
@@ -39,6 +45,29 @@ class PendingConnectionsTest {
         turns(port, 1, 100);
 
         assertThat(probes.isOpen()).isTrue();
+        assertThat(silent.isOpen()).isFalse();
+    }
+
+    @Test
+    void aLoopThatIsBehindIsAskedOnlyOnceToCloseAConnection() {
+        places = 0;
+        MockTicker clock = Ticker.newMockTicker();
+        ManualIoEventLoop behind =
+                new ManualIoEventLoop(null, Thread.currentThread(), LocalIoHandler.newFactory(), clock);
+        LocalChannel silent = new LocalChannel();
+        behind.register(silent).syncUninterruptibly();
+        port.pipeline().fireChannelRead(silent);
+        for (int turn = 0; turn < 2; turn++) {
+            clock.advanceMillis(100);
+            behind.runNow();
+        }
+
+        // Only a close from another thread waits in the loop's queue.
+        CompletableFuture.runAsync(() -> turns(port, 100, 100), looks -> new Thread(looks).start())
+                .join();
+
+        assertThat(silent.isOpen()).isTrue();
+        assertThat(behind.runNow()).as("one close, and the task that it adds").isEqualTo(2);
         assertThat(silent.isOpen()).isFalse();
     }
 
