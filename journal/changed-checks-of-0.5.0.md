@@ -228,10 +228,13 @@ A model-run reviewer who wrote none of these changes compared each with what it 
 |---|---|---|
 | `FaultRecord`, after seed 44830038 failed | A shard with no working majority counts as away until it hears every router in use. | The old check was wrong. Those disks could be copies from before a move, the newest log could then be on any router, and the manual promises the wait. The seed was not replayed. |
 | `lab.load` | Each floor dials from its own loopback address. | No kinder to a router, which only logs the address. But **it flatters a comparison with 0.4.0,** whose own load runs out of ports in a storm of reconnections, and then takes cores from the routers. |
-| `FailureDetectionTest`, three starved routers | A new case's 1,000 ms became 800 to notice and 700 to elect, after it had failed. | The first bound was wrong: another test has such routers bear a pause of 500 ms, and their election takes about 500 more. It was **looser than needed,** and is now 750 and 550. The other two cases are stricter. |
+| `FailureDetectionTest`, three starved routers | A new case's 1,000 ms became 800 to notice and 700 to elect, after it had failed. | **Looser.** Such routers must bear a pause of 500 ms, and their election takes about 500 more. The bounds are now 750 and 550, and the 1,000 is back as an expected failure. The other two cases are stricter. |
 | `FloodsEndTest` | Its model has connections, commits and lost verdicts, and its costs are fitted to a real run. | Stricter, and a new test requires it to be no kinder than that run. It imitates `Dismissals`, which only `FloodTest` runs. |
 | `FloodTest` | A first attempt may be dismissed too. | Different by design, and as exact. An order that was refused before dismissals began must still enter. |
 | The price check's holds and claims | Both excuse less, but the claim of a child with no end in the record now counts. | That is right, since a router cannot know that the child will never end. The claim lapses as soon as any other, which a test shows. |
+| The price check, after `sick-venue` seed 7731902 failed | The claim of a child that filled over 2 s later counts too. | The old check was wrong, since it excused that claim only if the child then failed. No size counts twice, and a partial or lapsed claim still fails. The seed was not replayed. |
+| `StateCheckTest`, after it failed | It waits until all replicas have applied one entry before it changes their ledgers. | The old test was wrong, since it made a real difference itself. No assertion changed. `FinishedOrdersTest` also failed, and only the router changed for that. |
+| `ArchitectureTest` | `RocksLibrary` may touch real files. | As strict. It was split from `RocksTables`, which may. |
 | `SizeCaps.besideCloses` | It excuses only while the close is unanswered. | Stricter, except that any rate-limited request had become an excuse. Only a query is again. |
 | `ClosingCheck` | A bust is excused only until the close could have been withdrawn. | Stricter. |
 | `HoldingsCheck` | Unchanged, but new orders make no holdings. | **It compared empty tables.** It now fails on any holding. The campaign no longer tests the copying of holdings, which only an upgrade needs. The archive's scripted tests do. |
