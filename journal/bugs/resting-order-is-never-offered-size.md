@@ -12,3 +12,4 @@
 `OlderOrdersFirstTest` has each case.
 
 A move's claim still yields to nobody, as a child's does not. Earlier orders that wait are asked before the move begins, and the moving order has given up its place for that size.
+That is still open: an earlier order whose child fails meanwhile paid 0.52 while 0.50 was on offer, which the marked case in `OlderOrdersFirstTest` shows.

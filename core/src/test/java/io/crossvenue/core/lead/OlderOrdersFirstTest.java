@@ -24,6 +24,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
 class OlderOrdersFirstTest {
@@ -202,6 +203,23 @@ class OlderOrdersFirstTest {
         shard.a.reports(CANCELLED, 0);
 
         assertThat(takenBy(moving)).containsExactly("4 at 5000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A move's claim does not yield to earlier orders", withExceptions = AssertionError.class)
+    void anEarlierOrderWhoseChildFailedGetsTheSizeThatALaterOneIsMovingFor() {
+        shard.b.shows(true, 4_900, 10);
+        shard.b.asks(5_100, 100);
+        long earlier = shard.buy(IOC);
+        rest(terms(BUY, 100, 5_000, GTC));
+        shard.a.asks(5_200, 100);
+        shard.b.asks(5_100, 0);
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(1);
+
+        shard.b.reports(REJECTED, 0);
+
+        assertThat(takenBy(earlier)).containsExactly("100 at 5100", "100 at 5000");
     }
 
     private void rest(Terms terms) {

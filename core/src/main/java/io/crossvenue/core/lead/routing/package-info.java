@@ -48,8 +48,8 @@
  * size than half of a child's own waits for the next round, which comes four times a second.
  *
  * <p>Before an order takes, older orders that rest or wait under {@code workForMs} are offered that size, boldest
- * first. The newer order goes ahead once eight of them have passed it over, or while 256 of the shard's orders are
- * already moving.
+ * first. The newer order goes ahead once eight of them have passed it over, once 512 orders have been looked at,
+ * or while 256 of the shard's orders are already moving.
  *
  * <p>While a venue's feed is broken, a {@code postOnly} order stays short of that venue's last price. If the router has
  * not seen its book since starting, the order only joins the best price on its own side. Switching the venue off lifts
