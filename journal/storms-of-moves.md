@@ -13,7 +13,7 @@ With half of the traders and three shards, 14 cores passed the audit. With all 1
 
 ## What the router added
 
-Each of these is fixed, and has a test.
+Each of these is fixed. [A later section](#what-the-tests-catch) says which parts of the fixes have a test, and which have none.
 
 | Fault | How it showed | The fix |
 |---|---|---|
@@ -27,6 +27,35 @@ Each of these is fixed, and has a test.
 A router whose last check of readiness was slow now also answers probes from that check. The HTTP places that are kept from traders are at most 1,000, where they were a fifth of all.
 
 The load's traders shared one address, and ran out of ports. With an address for each floor, its threads took three cores in a storm, where they had taken six. Its traders behave as before.
+
+## What the tests catch
+
+Each part of a fix was taken out by itself, and its tests were run. These pass with the fix, and fail without it.
+
+| Taken out | The test that fails | What it saw |
+|---|---|---|
+| Finishing the queue in each turn | `ApiEventLoopTest` | One read's work was spread over 8 turns. |
+| The cure of [the spin](#what-failed) | `ApiEventLoopTest` | 366 polls, where 2 are allowed. |
+| Asking once for a close | `PendingConnectionsTest` | 101 tasks ran, where 2 should. |
+| Counting a connection's moment on its own loop | `PendingConnectionsTest` | It was closed while its loop was behind. |
+| Closing the longest silent first | `PendingConnectionsTest` | The health check was closed. |
+| Accepting up to 1,000 in a turn | `RealNetworkTest` | 1 of 100 was accepted. |
+| Seeing a jam at 300 orders a second | `ThrottleTest` | Orders waited 4 s, where under 2 s is allowed. |
+| Ignoring quick repeats in `Throttle` | `ThrottleTest` | The same. |
+| The wider window for catch-ups | `ShardClientTest` | 32 streams moved, where 512 should. |
+| Up to 32 tasks in a step | `SlicedTasksTest` | Another job took 10,251 steps, where 1,000 are allowed. |
+| Answering probes from a slow check | `LastReadyTest` | The probe waited. |
+
+The test of asking once was lost in `0efb35bc`, which rewrote its class, while this entry went on saying that every fix had one. `de3c8328` wrote it again.
+
+**No test in `router` or `api` catches the changes below.** With all of them made at once, those modules' 1,366 tests passed. The other modules' tests were not run.
+
+- `LeaderCalls` stops telling `Throttle` of timeouts and refusals, and reports repeats as new orders. `ThrottleTest` makes those calls itself.
+- `AdmittingTransport` goes back to Netty's own loop. `ApiEventLoopTest` builds its loop itself.
+- `CATCH_UPS_MAX` goes back to 32. The test takes its expected number from that constant.
+- Catch-ups with large pages are no longer sent fewer at a time.
+- Every stream hears each word that its shard was quiet, however many streams there are.
+- The HTTP places that are kept from traders lose their bound of 1,000.
 
 ## Measured
 
@@ -49,6 +78,9 @@ The last three had one, two and no elections. After the ramp, one load's `ioc` o
 
 A storm still begins when cold routers are offered the full rate at once, on cores that they share with the load and the venues. It ends once their code is compiled, but some orders have ended late by then.
 On 14 cores, which is under half of what the scenario needs, it lasted for the whole run. There the routers also reached their limit of open files, and connections timed out.
+
+This bug has no test. A storm needs turns that grow with the work, and probes and connections that fail because of them. Virtual time charges nothing for work and has no cold code, and the simulator's traders do not use the HTTP and FIX ports.
+A test there would have to invent those costs, and would then show only its own model. On real processes, the result depends on the machine.
 
 The rehearsal could be extended to the HTTP and FIX ports, since it is their first seconds that set the traders moving.
 
