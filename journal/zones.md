@@ -30,5 +30,17 @@ Later runs, one each on four or five cores that other work shared, show the gap 
 
 In the last, a router took 20 s to rejoin, so the next zone went before it could vote, and three submits were turned down at first.
 
+**Looking for a hang.** Three later runs were ended by their time limit, and left no report. So each size ran once more at `0ab3321b`, with everything on two cores. All three ended by themselves.
+
+| Routers, shards | Orders a second | The whole run, s | Longest gap | Audit |
+|---|--:|--:|--:|---|
+| 3, 2 | 20 | 129, with 25 for the class archive | 215 ms | Clean |
+| 6, 2 | 10 | 111 | 1,941 ms | Clean |
+| 9, 3 | 10 | 153 | 69 s | **3 `late-final`, 6 `not-final`** |
+
+Nine routers had a sixth of a core each, and a start took 19 to 24 s. So the second zone went before the first was back, and no shard had a majority for about a minute.
+Every replica then recovered unaided. Shard 0 had its leader only 5 s before the run ended, so we did not see whether those six orders would have ended.
+That report's "328 elections" is the rise in the terms, which jump after such a recovery. The logs show five.
+
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
 for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.
