@@ -47,8 +47,19 @@ A second such run kept the order sessions at home, as the product does. Its rows
 | None | 1.5 | 357 | 0 | 1,308 | 6.1 / 20 |
 | Links and feeds | 1.5 | 347 | 111 | 1,438 | 4.5 / 24 |
 
-We expected the leader's thread to fall by the system calls' share. It hardly fell, since it spent the time on more and smaller turns. **As it stands, the second thread takes 1.5 ms off the median and nothing off the p99, for 10% more CPU.** So it is used only on a thread with no room left. What it adds to the most that a shard can take was not measured.
+We expected the leader's thread to fall by the system calls' share. It hardly fell, since it spent the time on more and smaller turns. **As it stands, the second thread takes 1.5 ms off the median and nothing off the p99, for 10% more CPU.** So it is used only on a thread with no room left.
 The longer cycle saved 3 to 9% for under a millisecond, so [the cycle](cycle.md) now reaches its full length at 4,000 orders a second, and not 8,000. Rests during commits saved nothing.
+
+Past the limit it did help. One shard of `order-path`, with both skews at 0.5, was offered 9,000 orders a second for 15 s after a ramp, on 14 cores of a machine that was doing other work.
+`f273b42c` alternated with a copy whose sockets never move. Every audit was clean, with no election.
+
+| Seed | Parents a second, one thread | Two | To an acknowledgement, p50 / p99 ms, one thread | Two |
+|---|--:|--:|--:|--:|
+| 933101 | 5,143 | 5,990 | 36 / 96 | 28 / 83 |
+| 933102 | 4,566 | 5,241 | 40 / 104 | 32 / 103 |
+| 933103 | 5,202 | 5,327 | 35 / 95 | 32 / 88 |
+
+Each pair gained, by 2 to 16%, so it stays on. But one thread's own runs differ by 14%, so the size of the gain is uncertain.
 
 **One shard is still far from 10,000 parents a second.** On that host, before the second thread, `order-path` held 4,000, and took only 2,700 when it was offered more. The rest of the thread is decisions and ledgers, which only a split by contract could share out.
 
