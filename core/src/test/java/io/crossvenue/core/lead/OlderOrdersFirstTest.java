@@ -22,6 +22,7 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.venue.VenueReport.About;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -220,6 +221,36 @@ class OlderOrdersFirstTest {
         shard.b.reports(REJECTED, 0);
 
         assertThat(takenBy(earlier)).containsExactly("100 at 5100", "100 at 5000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A move's claim outlasts the refusal of its cancel", withExceptions = AssertionError.class)
+    void aMovingOrderGivesUpTheSizeOnceItsCancelIsRefused() {
+        shard.restOnA();
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1);
+
+        shard.a.refuses(About.CANCEL);
+        shard.waitMillis(1);
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    @ExpectedToFail(value = "A move ignores that its child has left the feed", withExceptions = AssertionError.class)
+    void noSizeIsKeptForAChildThatTheFeedShowsToHaveGone() {
+        shard.restOnA();
+        int price = shard.a.child().price();
+        shard.a.shows(true, price, 100);
+        shard.waitMillis(100);
+        shard.a.shows(true, price, 0);
+        shard.waitMillis(100);
+        shard.b.asks(5_000, 100);
+        shard.b.asks(5_100, 100);
+        shard.waitMillis(1);
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
     }
 
     private void rest(Terms terms) {
