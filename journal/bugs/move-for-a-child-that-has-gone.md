@@ -46,3 +46,5 @@ Also cap a move's claim at about half a second, for fills that a feed cannot rev
 | `sick-venue`, as above | One, [a false `late-final`](audit-blames-a-slow-venues-queue.md) |
 | `price-run`, with one router | None |
 | The same with `orders.workForMs=400` | None |
+| `busy-shard` | None |
+| `standing-disconnect` | None |
