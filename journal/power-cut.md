@@ -112,9 +112,44 @@ The leader's thread was then 87% busy for five seconds, at about 1,200 orders a 
 
 ## Beside 0.4.0 on 32 quiet cores
 **The recovery is slower than 0.4.0's,** which the one pair above did not show. These runs alternated, with the leader killed at second 5 and all routers at second 20. Every audit passed.
-The new code is `bbedbe5a`, with the fix to the rehearsal from `0dd94db8`. The cause was not traced, and `HeadStart` was not timed by itself.
+The new code is `bbedbe5a`, with the fix to the rehearsal from `0dd94db8`. `HeadStart` was not timed by itself.
 
 | Seeds 91021 to 91023 | Failover's gap in acknowledgements, ms | In children | First acknowledgement after the outage, s | Normal, s | Refused |
 |---|---|---|---|---|---|
 | 0.4.0 | 47, 71, 75 | 77, 76, 90 | 4.4, 4.9, 4.5 | 8, 10, 8 | 65, 152, 87 |
 | New | 74, 79, 82 | 84, 89, 96 | 6.0, 5.0, 4.8 | 14, 10, 13 | 207, 53, 95 |
+
+## Why it is slower
+**A cold leader takes its backlog more slowly than 0.4.0's did, and the backlog is then mistaken for a flood.** Neither is fixed. These runs are of `0ab3321b` with seed 92041, and each one on real processes had a clean audit.
+
+**No timer or routing rule holds it up by itself.** In the simulator, where computing takes no time, 95% of the `ioc` orders of the first half second after the restart ended within 104 ms, against 0.4.0's 192.
+
+**One real run on 14 cores** was normal after 14 s, and refused 593 orders. The machine's other cores were busy.
+
+| Seconds after the kill | What happened |
+|---|---|
+| 4.9, 5.8 | The election, and the first acknowledgement. |
+| 6 to 10 | The leader took 836 orders a second, while 667 kept coming and about 3,800 were waiting. Its thread used 0.8 of a core, and its optimiser 0.9. |
+| From 6 | Clients that had no answer sent 300 to 570 repeats a second, for four seconds. |
+| 7 to 13 | Fronts answered 429. From second 10 the leader [dismissed](dismissing-repeats.md) orders too. These two made 402 of the refusals. |
+
+**Runs on nine cores that other work shared** had a quarter of the book updates. They are in the order of their running. The first three figures cover five seconds from about the first acknowledgement.
+
+| Routers | Cores that the lab got | Acknowledgements a second | The leader's thread for each, ms | Normal, s | Refused after the kill |
+|---|--:|--:|--:|--:|--:|
+| New | 5.6 | 414 | 0.96 | Not within 23 | 7,097 |
+| New, without the fronts' check for a jam | 5.8 | 400 | 1.01 | 22 | 6,832 |
+| 0.4.0 | 6.8 | 1,091 | 0.57 | 16 | 155 |
+| New, with 0.4.0's compiler options for routers | 7.7 | 805 | 0.76 | 15 | 837 |
+| New | 7.7 | 668 | 0.83 | 17 | 2,311 |
+| 0.4.0 | 7.3 | 1,225 | 0.52 | 13 | 91 |
+| New, without the check for a jam | 8.2 | 440 | 1.27 | 16 | 5,039 |
+
+0.4.0 refused nothing with a 429.
+
+- **`Throttle.jammed` begins the flood.** A temporary log line showed it firing on four fronts, each of which had been offered 475 to 710 submits a second for 2 s. Its comment says that an outage's backlog stays below that pace, which is untrue.
+- **Taking that check out is no fix,** though it was our first guess. The leader then began a flood itself, later, and about as many orders or more were refused.
+- **The compiler's options explain a part at most.** One run with 0.4.0's closed a quarter of the gap in the rate, which is within the spread of these runs.
+- **The rest of the leader's cost is not explained.** A profile of its first 8 s had only 134 samples: 31 in applying the log, 25 in venues' reports, 16 in routing and 11 in taking submits. The time for each acknowledgement also includes fixed work and repeats.
+
+The next step is to count the repeats that reach a cold leader, and profile it beside 0.4.0's. Once it is quick enough, a front should excuse a new leader's backlog, as `OrderQueue` does.
