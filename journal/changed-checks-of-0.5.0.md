@@ -273,3 +273,10 @@ The copies of the adapter's case, of the final refusal, and of the cases that us
 123 of the 159 cases ran at f4290a47, on a machine with three or four times as much work as cores, and 122 passed at once. They include all 17 of H to L.
 `random_books_get_the_best_split` failed twice, and in the same way on 0.4.0, and passed in a third run when the load had fallen. The cluster's first order has 100 ms to work, and in the run that was kept the venue took 200 ms over its first child.
 These did not run, for lack of time: A11, A13 to A19, most of B, all of F but F11, and G6.
+
+After the later changes to routing, the fronts and recovery, 124 cases ran with the changed copies, two or three at a time on three cores, and all passed. They include every case of rank 1.
+All of B, E, H, J, K, L and R, and D1 to D6, ran at 0ab3321b. A1 to A10, C1 to C12, F1 to F4 and G1 ran at 6e706bf1.
+These 35 did not run, for lack of time: A11 to A19, C13 to C17, D7 to D12, F5 to F12 and G5 to G12.
+
+H1 was started twice. The first time, `up` exited before the case began, because a router's FIX port, 11336, was in use. `Ports.take` tries a port and releases it, so another program can take it before the router listens.
+The kernel still showed a closed connection to that port, though the router had never listened there. The program was not identified. A browser test's chromedriver is the likeliest, since one was listening on another low port a minute later. That race is not fixed.
