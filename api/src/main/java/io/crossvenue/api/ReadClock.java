@@ -8,6 +8,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells when the bytes that one API thread reads can have reached its machine. That is the moment of reading, unless the
@@ -69,7 +70,12 @@ public final class ReadClock {
 
     /** For a connection that has just opened. */
     public Line line() {
-        return new Line();
+        return new Line(null);
+    }
+
+    /** For a connection that has just come from another thread. What it reads at first may have waited since that thread's read. */
+    public Line lineAfter(Span readElsewhere) {
+        return new Line(readElsewhere);
     }
 
     private void tick() {
@@ -104,6 +110,8 @@ public final class ReadClock {
     public final class Line {
         private final long openedNs;
         private final long stallsBefore;
+        private final long openedTick = ticks;
+        private final @Nullable Span readElsewhere;
         private final long source = random.nextLong() >>> 1 | 1;
         /** While what it reads counts as resent, this stays at the first such read. */
         private long heardNs = loop.nowNs();
@@ -111,7 +119,8 @@ public final class ReadClock {
         private boolean resent;
         private long requests;
 
-        private Line() {
+        private Line(@Nullable Span readElsewhere) {
+            this.readElsewhere = readElsewhere;
             openedNs = draining() ? stalls.getFirst().fromNs : loop.nowNs();
             stallsBefore = stallsSeen - stalls.size();
         }
@@ -156,7 +165,10 @@ public final class ReadClock {
             resent = surviving && nowNs - freeze.untilNs < 0;
             heardNs = heardNs - freeze.endNs < 0 || !resent ? nowNs : heardNs;
             long earliestNs = stalls.isEmpty() ? nowNs : stalls.getFirst().fromNs;
-            return new Span(resent ? Math.min(earliestNs, freeze.fromNs) : earliestNs, nowNs, resent);
+            earliestNs = resent ? Math.min(earliestNs, freeze.fromNs) : earliestNs;
+            return readElsewhere != null && ticks <= openedTick + DRAIN_TICKS
+                    ? new Span(Math.min(earliestNs, readElsewhere.earliestNs), nowNs, resent || readElsewhere.resent)
+                    : new Span(earliestNs, nowNs, resent);
         }
     }
 }

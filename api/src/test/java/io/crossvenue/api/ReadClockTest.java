@@ -45,6 +45,17 @@ class ReadClockTest {
     }
 
     @Test
+    void aConnectionThatChangesThreadsKeepsItsWaitUntilItHasBeenRead() {
+        ReadClock.Span lastRead = onLoop(line::read);
+        run(3_000);
+        ReadClock.Line moved = onLoop(() -> clock.lineAfter(lastRead));
+
+        assertThat(spanMillis(next(moved))).isGreaterThanOrEqualTo(3_000);
+        run(100);
+        assertThat(spanMillis(next(moved))).isZero();
+    }
+
+    @Test
     void pausesThatKeepComingDoNotAddUp() {
         for (int turn = 0; turn < 100; turn++) {
             pause(100);

@@ -5,6 +5,7 @@ import io.crossvenue.platform.real.PendingConnections;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
@@ -37,6 +38,19 @@ record AdmittingTransport(
     /** Until now, connections have waited in the kernel's backlog. */
     void accept() {
         ports.forEach(port -> port.config().setAutoRead(true));
+    }
+
+    /** Gives Vert.x a connection that has no loop, as if it were new. It keeps its TLS, and its place among the pending ones. */
+    void acceptAgain(Channel connection) {
+        Channel port = connection.parent();
+        port.eventLoop().execute(() -> {
+            ChannelHandlerContext lastOfOurs = port.pipeline().context(tls == null ? pendingConnections : tls);
+            if (port.isActive() && lastOfOurs != null) {
+                lastOfOurs.fireChannelRead(connection);
+            } else {
+                PendingConnections.drop(connection);
+            }
+        });
     }
 
     /** Vert.x takes a port's loops away before it closes the port, and fails on a connection that comes in between. */

@@ -83,13 +83,23 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    static void start(Channel channel, Loop loop, Capacity capacity, ReadClock readClock, QuickSubmits submits) {
-        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, readClock.line(), submits);
+    static ConnectionWatch start(
+            Channel channel, Loop loop, Capacity capacity, ReadClock.Line line, QuickSubmits submits) {
+        ConnectionWatch watch = new ConnectionWatch(channel, loop, capacity, line, submits);
         channel.attr(KEY).set(watch);
         watch.feed.start();
         watch.allow(watch.patience.first);
         watch.check();
         channel.closeFuture().addListener(closed -> watch.closed());
+        return watch;
+    }
+
+    /** Ends this watch and runs the task, if the connection proves to be one for probes. */
+    void ifForProbes(Runnable takeOver) {
+        feed.addAhead(new ProbeSpotter(feed::letGo, () -> {
+            timer.cancel();
+            takeOver.run();
+        }));
     }
 
     static ConnectionWatch of(HttpServerRequest request) {

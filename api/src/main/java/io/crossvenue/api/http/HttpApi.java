@@ -1,11 +1,13 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.http.Problem.HttpCode;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.real.HandshakeQueue;
+import io.crossvenue.platform.real.RealHost;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -47,6 +49,7 @@ public final class HttpApi implements AutoCloseable {
     private final Address address;
     private final AdmittingTransport transport;
     private final Vertx vertx;
+    private final ProbeThread probes;
     private final AtomicBoolean closed = new AtomicBoolean();
     private final List<ApiThread> apiThreads = new CopyOnWriteArrayList<>();
     private final List<Server> servers = new CopyOnWriteArrayList<>();
@@ -73,7 +76,11 @@ public final class HttpApi implements AutoCloseable {
      * @param apiThreads makes an API thread of an event loop, on that loop
      */
     public record Parts(
-            Function<EventLoop, ApiThread> apiThreads, LocalRouter local, Capacity capacity, Metrics metrics) {}
+            RealHost host,
+            Function<EventLoop, ApiThread> apiThreads,
+            LocalRouter local,
+            Capacity capacity,
+            Metrics metrics) {}
 
     /** Binds nothing until {@link #open}. Port 0 picks a free one, and suits only a single loop. */
     public HttpApi(Address address, @Nullable HandshakeQueue tls, int loops, Parts parts) {
@@ -95,6 +102,8 @@ public final class HttpApi implements AutoCloseable {
                 return Future.succeededFuture();
             }));
         }
+        StatusCalls status = new StatusCalls(apiThreads.get(0), apiThreads, parts.local(), parts.metrics());
+        probes = new ProbeThread(parts.host(), status::checkReady, parts.metrics());
     }
 
     /** Accepts no one until every loop listens, or the first loop would keep the whole crowd that was waiting. */
@@ -163,9 +172,20 @@ public final class HttpApi implements AutoCloseable {
         return ((ConnectionBase) connection).channel();
     }
 
-    private static void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity, QuickSubmits submits) {
+    private void admit(HttpConnection connection, ApiThread apiThread, Capacity capacity, QuickSubmits submits) {
         connection.exceptionHandler(HttpApi::connectionFailed);
-        ConnectionWatch.start(channel(connection), apiThread.loop(), capacity, apiThread.readClock(), submits);
+        Channel channel = channel(connection);
+        ProbingConnection returning = ProbingConnection.returning(channel);
+        ReadClock clock = apiThread.readClock();
+        ReadClock.Line line = returning == null ? clock.line() : clock.lineAfter(returning.heldSince());
+        ConnectionWatch watch = ConnectionWatch.start(channel, apiThread.loop(), capacity, line, submits);
+        if (returning != null) {
+            channel.eventLoop().execute(returning::passOnHeld);
+        } else {
+            watch.ifForProbes(() -> new ProbingConnection(
+                            channel, line, probes, capacity.patience().next(), transport::acceptAgain)
+                    .move());
+        }
     }
 
     private static void connectionFailed(Throwable failure) {

@@ -142,6 +142,23 @@ final class RequestFeed {
         channel.closeFuture().addListener(closed -> closed());
     }
 
+    /** Puts a handler where it sees the connection's bytes after TLS, and before this feed. */
+    void addAhead(ChannelHandler handler) {
+        channel.pipeline().addBefore(channel.pipeline().context(bytes).name(), null, handler);
+    }
+
+    /** Leaves the connection open for another to serve. Returns false, and changes nothing, if a request is under way or may have been held up. */
+    boolean letGo() {
+        boolean idle =
+                !answering && leavingBytes < 0 && !inBody && decoded.isEmpty() && input.isEmpty() && !input.isCut();
+        if (idle && !gone && held.sinceNs().isEmpty()) {
+            bytes.context = null;
+            handlers.forEach(channel.pipeline()::remove);
+            return true;
+        }
+        return false;
+    }
+
     /** When the request that has just been passed on came. */
     Timing timing() {
         OptionalLong begunNs = held.sinceNs();

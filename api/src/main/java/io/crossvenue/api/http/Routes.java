@@ -272,7 +272,7 @@ final class Routes {
         StatusCalls status = new StatusCalls(apiThread, allThreads, local, metrics);
         anyone("/v1/status", "getStatus", status::status);
         anyone("/v1/health", "checkAlive", call -> HttpAnswer.text("alive\n").now());
-        anyone("/v1/ready", "checkReady", status::ready);
+        anyone("/v1/ready", StatusCalls.CHECK_READY, status::ready);
         anyone("/metrics", "getMetrics", status::metrics);
         anyone("/v1/openapi.json", "getOpenApi", files::openApi);
         Stream.of(GET, HEAD)

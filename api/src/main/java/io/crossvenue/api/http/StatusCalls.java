@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What load balancers and monitors may ask without a key. None of it tells of an order or a trader. */
 final class StatusCalls {
+    /** The id of the operation. */
+    static final String CHECK_READY = "checkReady";
+
     private static final long BUSY_THREAD_MILLIS = 50;
 
     private final ApiThread apiThread;
@@ -32,7 +35,7 @@ final class StatusCalls {
         this.allThreads = allThreads;
         this.local = local;
         this.metrics = metrics;
-        lastReady = new LastReady(apiThread.loop()::nowNs);
+        lastReady = new LastReady(apiThread.loop()::nowNs, LastReady.GOOD_FOR_NS);
     }
 
     CompletableFuture<HttpAnswer> status(HttpCall call) {
@@ -61,9 +64,16 @@ final class StatusCalls {
 
     CompletableFuture<HttpAnswer> ready(HttpCall call) {
         Front front = apiThread.front();
-        return lastReady.answer(
-                front.flooded() && front.ready(),
-                () -> replicas().thenCombineAsync(allServe(allThreads), this::readiness, apiThread.loop()));
+        return lastReady.answer(front.flooded() && front.ready(), this::checkReady);
+    }
+
+    /** Any thread may call it, and it ends on this API thread. */
+    CompletableFuture<HttpAnswer> checkReady() {
+        return local.replicas()
+                .thenCombineAsync(
+                        allServe(allThreads),
+                        (replicas, allServe) -> readiness(withRescueKeys(replicas), allServe),
+                        apiThread.loop());
     }
 
     private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {
@@ -104,9 +114,11 @@ final class StatusCalls {
     }
 
     private CompletableFuture<List<Front.ReplicaView>> replicas() {
-        return local.replicas()
-                .thenApplyAsync(
-                        replicas -> replicas.stream().map(this::withRescueKey).toList(), apiThread.loop());
+        return local.replicas().thenApplyAsync(this::withRescueKeys, apiThread.loop());
+    }
+
+    private List<Front.ReplicaView> withRescueKeys(List<Front.ReplicaView> replicas) {
+        return replicas.stream().map(this::withRescueKey).toList();
     }
 
     /** A router that cannot check operators' keys spells out a command that works without one. */

@@ -5,17 +5,10 @@ import static io.crossvenue.api.http.TestServer.ORDER;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.crossvenue.config.ClusterInit;
-import io.crossvenue.config.RouterConfig;
 import io.crossvenue.core.order.OrderRef;
-import io.crossvenue.platform.Tls;
-import io.netty.handler.ssl.JdkSslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import java.io.BufferedReader;
 import java.io.InputStreamReader;
 import java.net.Socket;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -76,20 +69,9 @@ class StalledRouterTest {
     }
 
     private static boolean datedBeforeTheHandshake(Path folder, String ahead) throws Exception {
-        RouterConfig config = RouterConfig.read(Files.writeString(folder.resolve("cluster.yaml"), """
-                routers: [{peer: "127.0.0.1:1", http: "127.0.0.1:2", fix: "127.0.0.1:3", dataDir: data}]
-                venues: {alder: {orders: "127.0.0.1:4", feed: "127.0.0.1:5", finality: ordered, fee: {}}}
-                tls: true
-                """));
-        ClusterInit.inPlace(config);
-        Tls tls = config.httpTls(0);
-        JdkSslContext trusting = (JdkSslContext) SslContextBuilder.forClient()
-                .sslProvider(SslProvider.JDK)
-                .trustManager(config.credentials().authority().toFile())
-                .build();
-        try (TestServer server = new TestServer(Capacity.standard(1_000), tls);
-                SSLSocket client =
-                        (SSLSocket) trusting.context().getSocketFactory().createSocket()) {
+        TestTls tls = TestTls.in(folder);
+        try (TestServer server = new TestServer(Capacity.standard(1_000), tls.server());
+                SSLSocket client = (SSLSocket) tls.clients().createSocket()) {
             long stalledMicros = stall(server, 200, () -> {
                 client.connect(server.address());
                 return client;

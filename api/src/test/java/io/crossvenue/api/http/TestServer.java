@@ -70,7 +70,11 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 tls == null ? null : host.newTlsPort(tls),
                 1,
                 new HttpApi.Parts(
-                        loop -> new ApiThread(host.adopt(loop), front, host.newRandom()), this, capacity, metrics));
+                        host,
+                        loop -> new ApiThread(host.adopt(loop), front, host.newRandom()),
+                        this,
+                        capacity,
+                        metrics));
         api.open();
     }
 
@@ -116,6 +120,10 @@ final class TestServer implements LocalRouter, AutoCloseable {
 
     Loop loop() {
         return api.apiThreads().get(0).loop();
+    }
+
+    void closePort() {
+        api.close();
     }
 
     void onLoop(Runnable task) {

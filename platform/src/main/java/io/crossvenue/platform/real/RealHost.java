@@ -101,6 +101,11 @@ public final class RealHost implements Host, AutoCloseable {
         return new NettyLoop(this, eventLoop);
     }
 
+    /** For a caller that moves one of Netty's channels to one of this host's loops. */
+    public EventLoop eventLoopOf(Loop loop) {
+        return ((NettyLoop) loop).eventLoop();
+    }
+
     /** For a caller that dials with Netty's own codecs, on one of this host's loops. */
     public Bootstrap newClient(Loop loop) {
         return ((NettyLoop) loop).newClient();

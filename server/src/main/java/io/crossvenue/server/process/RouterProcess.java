@@ -115,6 +115,7 @@ public final class RouterProcess implements AutoCloseable {
                 httpTls == null ? null : host.newTlsPort(httpTls),
                 apiThreads(Runtime.getRuntime().availableProcessors()),
                 new HttpApi.Parts(
+                        host,
                         eventLoop -> {
                             Loop loop = host.adopt(eventLoop);
                             return new ApiThread(loop, router.front(loop), host.newRandom()).with(audit);
