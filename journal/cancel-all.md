@@ -57,6 +57,10 @@ So the cancel also carries the tokens that its connection has yet to give out, a
 
 A copy on another connection has another source, so the bar also keeps a fingerprint of the SenderCompID, the ClOrdID and the TransactTime. It counts only if one of the two says that it is resent, since an engine that reuses a ClOrdID must still have its orders cancelled.
 
+While a shard is down, each mass cancel waits to be repeated there. At first the 10,001st was refused, although it might select orders on a shard that worked.
+Merely pausing the session's input, as for single cancels, would be worse: a quoter gets there in seconds, and its later cancels and heartbeats would go unread.
+So every one is tried, and past 10,000 the router stops repeating those that a later cancel of the same connection and selection covers. Only 20,000 that cannot be thinned out in that way pause the input.
+
 ## By the trader's own id
 
 The leader looks for the id as it does for a repeated submit, and either cancels the order or logs a bar, which the ledger checks. A bar lasts ten minutes by the log's times.

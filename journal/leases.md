@@ -34,7 +34,24 @@ A renewal with the same length logs nothing. One with a new length does, so a tr
 
 Three routers with two shards and six venues shared three cores of a busy machine. In 15 lapses of a 1 s lease, the venue's record showed the child as cancelled 16 to 107 ms after the lease was due.
 
-## What is left
+## While no key can be confirmed
 
-After most routers have rebooted, a front checks no key until every shard has had a leader, and so refuses renewals. A shard that has a leader counts that time against its leases. The error is towards cancelling.
-Stopping the leases' clock for that time was weighed, and rejected. A router that cannot check a key cannot tell a live bot from a dead one, and the live one can neither cancel nor move its quotes, so the lapse is all that protects it.
+After most routers have rebooted, a front confirms no key until every shard has had a leader, and so refuses renewals. A shard that had a leader counted that time, and cancelled the orders of a bot that kept trying.
+
+| Option | Verdict |
+|---|---|
+| Leave it, since the error is towards cancelling | This was the first choice. It breaks the promise, and costs every quote its place. |
+| Stop the leases' clock meanwhile | A power cut probably killed some bots too, and their orders would rest for as long as one shard is down. |
+| Serve the renewal | A key whose revocation only the missing shard has would get 200, and could make a lease a day long. |
+| Refuse it, but restart the timer of a lease that is live | Chosen (`Call.ProlongLease`). |
+
+The wrong guess was that a router which cannot confirm a key cannot tell a live bot from a dead one. It can: the front and the leader both check the key against the desks that they have.
+What remains is a restore that forgot a revocation, while the shard that knows of it is down. That key can then keep its own trader's orders resting, which a stopped clock would do for nothing. It logs nothing, and is told nothing.
+
+## While no Logon can succeed
+
+With shard 0 down, every router shut its FIX port. An engine whose router had died could not be heard, so its lease lapsed on the shards that worked.
+A port that stays open would hold QuickFIX/J for good on the wrong side of a partition. So if no router in reach has shard 0, the port is open for 10 s and shut for 2 s in turn, and each refused Logon renews the lease.
+An engine loses its `ReconnectInterval` at each dead or shut address, and its lease must allow for that.
+
+**Tests.** `LeaseTest.whileNoKeyCanBeConfirmed...` and `BotSessionTest.whileShard0IsDownForAll...`.

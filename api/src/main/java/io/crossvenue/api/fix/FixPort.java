@@ -4,6 +4,7 @@ import io.crossvenue.api.ApiThread;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Network;
+import io.crossvenue.router.front.Front;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -16,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The listening socket, which is shut while this router can open no session. QuickFIX/J tries its next address only when
  * a connection fails, so a router that went on refusing Logons would keep it for good.
+ *
+ * <p>If shard 0 is down while other shards work, no router can open a session, but leases still run out. The port is then
+ * open most of the time, because a refused Logon renews its engine's lease.
  */
 final class FixPort {
     private static final Logger LOG = LoggerFactory.getLogger(FixPort.class);
@@ -24,14 +28,20 @@ final class FixPort {
     /** Long enough for an engine that was logged out to try this port, and find it shut. */
     private static final long TURN_AWAY_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** The port shuts between two such spells, in case routers that are out of this one's reach have shard 0. */
+    private static final long FOR_LEASES_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final ApiThread apiThread;
     private final Executor binder;
     private final Function<Address, Network.Listener> listen;
     private final Address address;
     private Network.@Nullable Listener listener;
     private boolean stopped;
-    /** Used only on the API thread. */
+
+    // These are used only on the API thread.
     private boolean probing;
+    private boolean inquiring;
+    private boolean openForLeases;
 
     /** Binds before it returns. Call it from outside any loop. */
     FixPort(Host host, ApiThread apiThread, Address wanted, Function<Address, Network.Listener> listen) {
@@ -60,6 +70,7 @@ final class FixPort {
     /** Shuts the port for a moment, so that engines go on to their next address. Any thread may ask. */
     void turnAway() {
         apiThread.loop().execute(() -> {
+            openForLeases = false;
             if (!probing) {
                 probing = true;
                 binder.execute(() -> set(false));
@@ -76,16 +87,40 @@ final class FixPort {
     /** Saving no session needs just what opening one does. */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void probe() {
-        apiThread
-                .front()
-                .saveSessions(List.of())
-                .whenComplete((unused, failure) -> binder.execute(() -> {
-                    if (set(failure == null)) {
-                        apiThread.loop().execute(() -> probing = false);
-                    } else {
-                        apiThread.loop().execute(() -> apiThread.loop().schedule(PROBE_NS, this::probe));
-                    }
-                }));
+        apiThread.front().saveSessions(List.of()).whenComplete((unused, failure) -> {
+            boolean leasesRunOut = failure != null && apiThread.front().anyLeaderInReach();
+            if (leasesRunOut && !inquiring) {
+                inquire();
+            }
+            boolean open = failure == null || (leasesRunOut && openForLeases);
+            binder.execute(() -> {
+                if (set(open) && (failure == null || isStopped())) {
+                    apiThread.loop().execute(() -> probing = false);
+                } else {
+                    apiThread.loop().execute(() -> apiThread.loop().schedule(PROBE_NS, this::probe));
+                }
+            });
+        });
+    }
+
+    /** It asks twice, since a router's first inquiry always gets no. Each no takes a second, in which the port is shut. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void inquire() {
+        inquiring = true;
+        Front front = apiThread.front();
+        front.othersReachShard0()
+                .thenCompose(first -> front.othersReachShard0())
+                .thenAccept(reached -> {
+                    openForLeases = !reached;
+                    apiThread.loop().schedule(reached ? PROBE_NS : FOR_LEASES_NS, () -> {
+                        openForLeases = false;
+                        inquiring = false;
+                    });
+                });
+    }
+
+    private synchronized boolean isStopped() {
+        return stopped;
     }
 
     /** Returns whether there is nothing more to wait for. */
@@ -95,7 +130,7 @@ final class FixPort {
             listener = null;
             if (!stopped) {
                 LOG.warn(
-                        "The FIX port is shut, so that engines try another router. It opens only with shard 0's leader in reach");
+                        "The FIX port is shut, so that engines try another router. A Logon needs shard 0's leader in reach");
             }
         } else if (listener == null && open && !stopped) {
             try {

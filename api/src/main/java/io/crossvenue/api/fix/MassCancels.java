@@ -4,6 +4,7 @@ import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.api.fix.request.OrderTarget;
 import io.crossvenue.api.fix.request.Origin;
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Fingerprint;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RefusalCode;
@@ -17,15 +18,21 @@ import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out one API thread's OrderMassCancelRequests. Each is repeated until every shard has it, even if its session ends. */
+/**
+ * Carries out one API thread's OrderMassCancelRequests. Each is repeated until every shard has it, even if its session ends.
+ * None is refused for room: while a shard is down they pile up, and only the repeats of some are then given up.
+ */
 final class MassCancels {
-    /** They pile up only while a shard has no leader. */
-    static final int PER_TRADER_MAX = 10_000;
+    /** While a trader has more unanswered, one that a later cancel of its session covers is not repeated. */
+    static final int COVERED_MAX = 10_000;
+
+    /** A session with this many unanswered is not read for a while. */
+    static final int OF_SESSION_MAX = 2 * COVERED_MAX;
+
+    /** While a trader has more, those of closed connections are left to the engine's replay. */
+    private static final int OF_TRADER_MAX = 2 * OF_SESSION_MAX;
 
     // MassCancelRejectReasons.
     private static final int UNKNOWN_SECURITY = 1;
@@ -34,6 +41,25 @@ final class MassCancels {
     private final Front front;
     private final Loop loop;
     private final Map<String, Integer> byTrader = new HashMap<>();
+
+    /** The newest unanswered cancel of each series. It stops and bars all that the older ones do. */
+    private final Map<Series, Origin> newest = new HashMap<>();
+
+    /** The cancels that one connection sent for the same orders. */
+    private record Series(long source, OrderSelection orders) {}
+
+    private record Pending(
+            SessionContext session,
+            ApplicationRequest.CancelAll request,
+            OrderSelection orders,
+            RequestName name,
+            TokenRange behind,
+            ChangeDate date,
+            Runnable answered) {
+        Series series() {
+            return new Series(date.source(), orders);
+        }
+    }
 
     MassCancels(Front front, Loop loop) {
         this.front = front;
@@ -47,30 +73,15 @@ final class MassCancels {
             ApplicationRequest.CancelAll request,
             TokenRange behind,
             Runnable answered) {
-        String trader = session.trader().name();
         Origin origin = request.origin();
-        Consumer<@Nullable Refusal> answer = refusal -> session.calls().tasks().run(() -> {
-            session.sink().send("r", out -> report(out, request, refusal));
-            answered.run();
-        });
         OrderSelection orders;
         try {
-            orders = request.fields().orders(trader);
+            orders = request.fields().orders(session.trader().name());
         } catch (Refusal refusal) {
-            answer.accept(refusal);
-            return;
-        }
-        if (byTrader.getOrDefault(trader, 0) >= PER_TRADER_MAX) {
-            session.host().count(FixEvent.TOO_MANY_REQUESTS);
-            session.answers()
-                    .rejectMessage(
-                            origin,
-                            Answers.NOT_AVAILABLE,
-                            PER_TRADER_MAX + " of your mass cancels await a leader; send this one later");
+            session.sink().send("r", out -> report(out, request, refusal));
             answered.run();
             return;
         }
-        byTrader.merge(trader, 1, Integer::sum);
         RequestName name = new RequestName(
                 Fingerprint.of(senderCompId
                         + '\1'
@@ -78,20 +89,55 @@ final class MassCancels {
                         + '\1'
                         + request.fields().transactMicros()),
                 origin.resent());
-        Timing timing = Timing.NONE.dated(session.dates().next(origin));
-        attempt(trader, () -> front.cancelAll(orders, name, behind, timing), answer);
+        Pending cancel = new Pending(
+                session, request, orders, name, behind, session.dates().next(origin), answered);
+        byTrader.merge(orders.trader(), 1, Integer::sum);
+        // One with PossResend may be the copy of an old cancel, and then stops nothing more. A replay keeps their
+        // order.
+        if (!origin.resent() || origin.replayed()) {
+            newest.put(cancel.series(), origin);
+        }
+        attempt(cancel);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
-    private void attempt(String trader, Supplier<CompletableFuture<?>> cancel, Consumer<@Nullable Refusal> answer) {
-        cancel.get().whenComplete((saved, failure) -> {
-            Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
-            if (refusal != null && ClusterRequests.passing(refusal)) {
-                loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(trader, cancel, answer));
-            } else {
-                byTrader.computeIfPresent(trader, (name, count) -> count == 1 ? null : count - 1);
-                answer.accept(refusal);
-            }
+    private void attempt(Pending cancel) {
+        front.cancelAll(cancel.orders, cancel.name, cancel.behind, Timing.NONE.dated(cancel.date))
+                .whenComplete((saved, failure) -> {
+                    Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
+                    if (refusal != null && ClusterRequests.passing(refusal)) {
+                        loop.schedule(ClusterRequests.RETRY_NS, () -> repeatOrGiveUp(cancel));
+                    } else {
+                        finish(
+                                cancel,
+                                () -> cancel.session.sink().send("r", out -> report(out, cancel.request, refusal)));
+                    }
+                });
+    }
+
+    private void repeatOrGiveUp(Pending cancel) {
+        int unanswered = byTrader.getOrDefault(cancel.orders.trader(), 0);
+        Origin own = cancel.request.origin();
+        Origin later = newest.getOrDefault(cancel.series(), own);
+        if (unanswered > COVERED_MAX && later.sequence() > own.sequence()) {
+            String why = "a shard has yet to confirm this mass cancel; your later one, " + later.id()
+                    + ", covers its orders and is answered for both";
+            finish(cancel, () -> cancel.session.answers().rejectMessage(own, Answers.NOT_ACCEPTED, why));
+        } else if (unanswered > OF_TRADER_MAX
+                && !cancel.session.calls().tasks().session().active()) {
+            cancel.session.host().count(FixEvent.TOO_MANY_REQUESTS);
+            finish(cancel, () -> {});
+        } else {
+            attempt(cancel);
+        }
+    }
+
+    private void finish(Pending cancel, Runnable answer) {
+        byTrader.computeIfPresent(cancel.orders.trader(), (trader, count) -> count == 1 ? null : count - 1);
+        newest.remove(cancel.series(), cancel.request.origin());
+        cancel.session.calls().tasks().run(() -> {
+            answer.run();
+            cancel.answered.run();
         });
     }
 

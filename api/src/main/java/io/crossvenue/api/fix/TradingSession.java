@@ -200,7 +200,7 @@ final class TradingSession implements Front.StreamListener {
         } catch (Refusal impossibleName) {
             refuse(request, impossibleName);
         }
-        if (!readingPaused && requests.unfinishedCancels() >= CANCELS_MAX) {
+        if (!readingPaused && fullOfCancels()) {
             pauseInputWhileBusy();
         }
     }
@@ -248,10 +248,13 @@ final class TradingSession implements Front.StreamListener {
                 && sessionContext.front().lacksShard0();
     }
 
+    private boolean fullOfCancels() {
+        return requests.unfinishedCancels() >= CANCELS_MAX || unansweredMassCancels >= MassCancels.OF_SESSION_MAX;
+    }
+
     /** A cancel is never refused for want of room, so the input waits while the session is full of cancels. */
     private void pauseInputWhileBusy() {
-        boolean busy = requests.unfinishedCancels() >= CANCELS_MAX
-                || sessionContext.sink().crowded();
+        boolean busy = fullOfCancels() || sessionContext.sink().crowded();
         if (busy != readingPaused) {
             readingPaused = busy;
             tasks.session().pauseInput(busy);

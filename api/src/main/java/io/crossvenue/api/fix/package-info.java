@@ -69,7 +69,8 @@
  * <p>A router that has had no leader in reach for 10 s logs its sessions out. So does one that has lost one shard for
  * that long, again at 30 s, at 90 s and so on, and it shuts its port for 3 s each time. If it has lost shard 0, it
  * waits until another router says that it can open a session. Until then its sessions can still trade on the other
- * shards, but hear nothing of shard 0 until it is back.
+ * shards, but hear nothing of shard 0 until it is back. While no router in reach has shard 0 and another shard works,
+ * the port is shut for only 2 s in every 12, so that refused Logons can renew their leases.
  *
  * <h2>Further bounds</h2>
  *
@@ -82,8 +83,10 @@
  *   <li>An engine that makes no progress on a ResendRequest for 10 s is logged out.
  *   <li>Each API thread holds up to 20,000 of a trader's cancels from closed connections while they wait for a leader.
  *       Any more are left to the engine's replay.
- *   <li>Each API thread holds up to 10,000 of a trader's unanswered mass cancels. Any more get BusinessMessageReject
- *       reason 4.
+ *   <li>Mass cancels are never refused either. While over 10,000 of a trader's wait on one API thread, one that a later
+ *       cancel of its connection covers gets BusinessMessageReject reason 0, which names that cancel. With 20,000
+ *       unanswered, the router stops reading the session for a while. Past 40,000, those from closed connections are
+ *       left to the engine's replay.
  *   <li>Past 1,000 refused replacements and cancels on a connection, or 1,000 of a trader's open orders on a shard, an
  *       unknown ClOrdID always gets reason 1.
  *   <li>An order remembers 10,000 ClOrdIDs of old replacements that do not count up one by one. After that, a number

@@ -45,19 +45,75 @@ class BotSessionTest {
     }
 
     @Test
-    void massCancelsPastTheBoundAreRefusedUntilThereIsALeader() {
+    void noNumberOfMassCancelsIsRefusedWhileThereIsNoLeader() {
         RawTrader alice = bench.logOn("alice");
+        alice.send("D", "11=a|" + BUY_100);
+        alice.take();
         cluster.down = true;
-        for (int n = 0; n <= MassCancels.PER_TRADER_MAX; n++) {
-            alice.queue("q", "11=q" + n + "|530=7|60=" + alice.time(0));
+        for (int n = 0; n < MassCancels.OF_SESSION_MAX; n++) {
+            alice.queue("q", "11=q" + n + "|530=7|1=account" + n + "|60=" + alice.time(0));
         }
-        assertThat(alice.heard(35, 379, 380)).containsExactly("35=j 379=q10000 380=4");
+        alice.send("q", "11=last|530=7|60=" + alice.time(0));
+        bench.pass(1);
+        alice.send("q", "11=unread|530=2|60=" + alice.time(0));
+        assertThat(alice.heard(35)).isEmpty();
 
         cluster.down = false;
         bench.pass(1);
-        alice.send("q", "11=again|530=7|60=" + alice.time(0));
 
-        assertThat(alice.heard(35, 531)).hasSize(MassCancels.PER_TRADER_MAX + 1).containsOnly("35=r 531=7");
+        assertThat(alice.heard(35, 531)).filteredOn("35=r 531=7"::equals).hasSize(MassCancels.OF_SESSION_MAX + 1);
+        assertThat(cluster.named("a").stop()).isNotNull();
+    }
+
+    @Test
+    void massCancelsThatALaterOneCoversMakeRoomForIt() {
+        RawTrader alice = bench.logOn("alice");
+        cluster.down = true;
+        for (int n = 0; n < MassCancels.COVERED_MAX; n++) {
+            alice.queue("q", "11=q" + n + "|530=7|60=" + alice.time(0));
+        }
+        alice.send("q", "11=last|530=7|60=" + alice.time(0));
+        alice.send("q", "97=Y|11=copy|530=7|60=" + alice.time(0));
+        bench.pass(1);
+        assertThat(alice.heard(35, 380, 58))
+                .hasSize(2)
+                .allMatch(answer -> answer.startsWith("35=j 380=0") && answer.contains("later one, last,"));
+
+        cluster.down = false;
+        bench.pass(1);
+
+        assertThat(alice.heard(35, 11, 531)).hasSize(MassCancels.COVERED_MAX).contains("35=r 11=last 531=7");
+    }
+
+    @Test
+    void whileShard0IsDownForAllARefusedLogonIsStillHeardAndRenewsItsLease() {
+        cluster.sessionsDown = true;
+        cluster.outOfReach = List.of(0);
+        bench.logOn("bob");
+        assertThat(bench.connect("alice").closed)
+                .as("engines first try the other routers")
+                .isTrue();
+        bench.pass(3);
+
+        RawTrader engine = bench.connect("alice");
+        engine.send("A", "98=0|108=1|141=Y|554=alice-key|20101=6000");
+
+        assertThat(engine.heard(35)).containsExactly("35=5");
+        assertThat(cluster.renewals).isOne();
+        assertThat(bench.connect("alice").closed).isFalse();
+    }
+
+    @Test
+    void butARouterStaysShutWhileAnotherCanTakeTheLogon() {
+        cluster.sessionsDown = true;
+        cluster.outOfReach = List.of(0);
+        cluster.othersReachShard0 = true;
+        bench.logOn("bob");
+
+        for (int second = 0; second < 15; second++) {
+            bench.pass(1);
+            assertThat(bench.connect("alice").closed).isTrue();
+        }
     }
 
     @Test

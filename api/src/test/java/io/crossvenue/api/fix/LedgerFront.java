@@ -77,6 +77,8 @@ final class LedgerFront extends UnreliableFront {
     boolean inDoubt;
     boolean cutOff;
     boolean othersReachShard0;
+
+    int renewals;
     List<Integer> outOfReach = List.of();
     List<Integer> leaderless = List.of();
     /** A cancel is then never saved or answered. */
@@ -318,6 +320,7 @@ final class LedgerFront extends UnreliableFront {
 
     @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
+        renewals++;
         return call(() -> ledger.apply(new CancelCommand.PutLease(lease), clockMicros()));
     }
 

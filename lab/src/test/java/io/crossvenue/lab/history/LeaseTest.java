@@ -9,11 +9,13 @@ import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.Lease;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.call.Timing;
+import io.crossvenue.venue.config.VenueSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -167,6 +169,33 @@ class LeaseTest {
         }
         assertThat(routers.liveAtVenue()).isOne();
 
+        routers.runFor(TTL_MILLIS + 300);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void whileNoKeyCanBeConfirmedABotThatKeepsTryingKeepsItsOrdersAndADeadOneLosesThem(int shardThatIsDown) {
+        routers = Routers.spread(1, 2, 6);
+        routers.venueContracts = 100;
+        routers.restartVenueAs(VenueSettings.Finality.ORDERED);
+        String contract = OrderIds.shardOfContract("C0", 2) != shardThatIsDown ? "C0" : Routers.onAnotherShard(2);
+        renew();
+        routers.ask(front -> front.submit(new OrderKey("ann", contract, "quote"), LEASED));
+        keepTrying(3_000);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.nodes.forEach(node -> node.machine.powerOff());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.runFor(300);
+        routers.nodes.get(3 * shardThatIsDown + 2).machine.powerOff();
+        keepTrying(20_000);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        Lease longer = new Lease(LEASE.id(), 60_000);
+        Routers.Node up = routers.nodes.get(3 * (1 - shardThatIsDown));
+        assertThat(routers.refusal(up.send(front -> front.renewLease(longer, front.now()))))
+                .isEqualTo(Refusal.Kind.UNAVAILABLE);
         routers.runFor(TTL_MILLIS + 300);
         assertThat(routers.liveAtVenue()).isZero();
     }

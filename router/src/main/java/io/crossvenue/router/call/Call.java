@@ -65,6 +65,9 @@ public sealed interface Call {
     /** For every shard. Answered with {@link Notice.Saved}. */
     record RenewLease(Lease lease) implements Call, Write {}
 
+    /** A renewal whose key the front cannot confirm. It only restarts a live lease's timer. Answered with {@link Notice.Saved}. */
+    record ProlongLease(Lease.Id lease) implements Call, Write {}
+
     /** Answered with {@link Notice.One} or {@link Notice.OneAt}. */
     record Amend(String owner, OrderRef order, Amendment amendment) implements Call, Write {}
 

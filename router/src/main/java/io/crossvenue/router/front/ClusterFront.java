@@ -191,7 +191,15 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<?> renewLease(Lease lease, Timing timing) {
-        ShardTally tally = saveOn(allShards(), lease.id().trader(), new Call.RenewLease(lease), timing);
+        String trader = lease.id().trader();
+        if (!view.knowsKeys()) {
+            // The renewal is refused below, but it shows that the bot is alive. See journal/leases.md.
+            Call prolong = new Call.ProlongLease(lease.id());
+            for (ShardClient shard : shards) {
+                CompletableFuture<?> unused = shard.calls.call(trader, prolong, timing, Function.identity());
+            }
+        }
+        ShardTally tally = saveOn(allShards(), trader, new Call.RenewLease(lease), timing);
         var patience = loop.schedule(lease.ttlMillis() * Time.MILLIS / 4, tally::stopWaiting);
         Futures.when(tally.outcome(), saved -> patience.cancel(), refusal -> patience.cancel());
         return tally.outcome();

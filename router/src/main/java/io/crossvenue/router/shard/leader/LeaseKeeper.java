@@ -61,6 +61,7 @@ public final class LeaseKeeper {
 
     public void start(CallHandlers handlers) {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
+        handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
         for (Lease lease : leases().all()) {
             renewals.put(
                     lease.id(),
@@ -95,6 +96,17 @@ public final class LeaseKeeper {
         } else {
             term.tellWhenCommitted(caller, saved);
         }
+    }
+
+    /** The key may have been revoked on a shard that is down, so it can neither begin a lease nor change its length. */
+    private void prolong(Caller caller, Lease.Id id) {
+        Lease lease = leases().get(id);
+        Renewal last = renewals.get(id);
+        if (lease != null && last != null && last.dueNs > served.nowNs()) {
+            long dueNs = dueNs(lease, context.lastWord(caller));
+            renewals.put(id, new Renewal(Math.max(dueNs, last.dueNs), last.date));
+        }
+        caller.tell(new Notice.Saved(caller.id()));
     }
 
     private void requireRate(String trader) {
