@@ -228,7 +228,7 @@ A model-run reviewer who wrote none of these changes compared each with what it 
 |---|---|---|
 | `FaultRecord`, after seed 44830038 failed | A shard with no working majority counts as away until it hears every router in use. | The old check was wrong. Those disks could be copies from before a move, the newest log could then be on any router, and the manual promises the wait. The seed was not replayed. |
 | `lab.load` | Each floor dials from its own loopback address. | No kinder to a router, which only logs the address. But **it flatters a comparison with 0.4.0,** whose own load runs out of ports in a storm of reconnections, and then takes cores from the routers. |
-| `FailureDetectionTest`, three starved routers | A new case's 1,000 ms became 800 to notice and 700 to elect, after it had failed. | **Looser.** Such routers must bear a pause of 500 ms, and their election takes about 500 more. The bounds are now 750 and 550, and the 1,000 is back as an expected failure. The other two cases are stricter. |
+| `FailureDetectionTest`, three starved routers | A new case's 1,000 ms became 800 to notice and 700 to elect, after it had failed. | **Looser.** Such routers must bear a pause of 500 ms, and their election takes about 500 more. The bounds are now 750 and 550, and the 1,000 is back, and [now passes](elections-under-load.md#asking-the-machine). The other two cases are stricter. |
 | `FloodsEndTest` | Its model has connections, commits and lost verdicts, and its costs are fitted to a real run. | Stricter, and a new test requires it to be no kinder than that run. It imitates `Dismissals`, which only `FloodTest` runs. |
 | `FloodTest` | A first attempt may be dismissed too. | Different by design, and as exact. An order that was refused before dismissals began must still enter. |
 | The price check's holds and claims | Both excuse less, but the claim of a child with no end in the record now counts. | That is right, since a router cannot know that the child will never end. The claim lapses as soon as any other, which a test shows. |

@@ -60,9 +60,31 @@ So strain now excuses missing heartbeats for only 120 ms. It excuses up to 700 i
 In the simulator, a leader whose threads waited up to 50 or 80 ms after each turn, and which then lost power, is replaced within 200 ms. With all three so starved it was given up after 0.7 s, and replaced after 1.2.
 Starvation that set in all at once at 80 ms cost an election, as any first long pause does.
 
-**That misses the second that the test first asked for.** `83d603a6` loosened the test, which fixed nothing. The first assertion is back, with the same faults and seed, and is marked `@ExpectedToFail`.
+**That misses the second that the test first asked for.** `83d603a6` loosened the test, which fixed nothing. The first assertion was put back, with the same faults and seed, and was marked `@ExpectedToFail` until the next section's change.
 A shorter excuse cannot meet it. A pause of 500 ms, with a wait of 80 on each side, is a silence of 660 that must be borne, and the election takes 500 more.
-So the election needs fewer turns, for example by gathering pre-votes during the wait. That was not built.
+
+## Asking the machine
+We had concluded that the election needed fewer turns, since a pause and a power cut sound the same. They do only to someone who just listens.
+A kernel accepts a TCP connection while its process is collecting or waiting for a core, and a machine without power does not.
+
+| Option | Verdict |
+|---|---|
+| Gather pre-votes during the wait | Not built. It saves about a third of the election, so the slowest runs below would still take over a second. |
+| Read the heartbeat socket's retransmissions from the kernel | Not built. It needs Linux's own transport, and the first retransmission comes after 200 ms. |
+| **Dial the silent router's port** | Chosen. |
+
+Once a router has been silent for half an election timeout, and strain would excuse more than a whole one, `MachineProbe` opens one bare connection to it.
+If that has neither opened nor failed after another half, and after four turns of the heartbeats' thread, the excuse ends. Calm routers never dial.
+
+These are simulated seeds 1 to 100, with three routers whose threads wait up to 80 ms after each turn. Times are the median and the longest, in ms.
+
+| | Power cut noticed | Leader replaced | Seeds that took a second or more | Seeds with an election in ten pauses of 500 ms |
+|---|--:|--:|--:|--:|
+| Before | 723, 820 | 1,059, 1,236 | 80 | 0 |
+| **With the probe** | 287, 417 | 625, 780 | 0 | 0 |
+
+A proxy that accepts connections for a lost machine leaves the old wait in place. A lost SYN, or a name look-up and round trip of over 100 ms, makes a long pause cost an election, as it does among calm routers.
+No real machine lost power in these checks. `RealNetworkTest` shows only that a real connection opens with no thread to accept it.
 
 ## Where a failover's gap goes
 Each row is one run of `failover` with seed 91003, on 14 cores of their own, while the machine's other 18 were full. The times are in ms, and the last column has the three takeovers.

@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are the simulator's. */
 class FailureDetectionTest {
@@ -159,11 +158,20 @@ class FailureDetectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Starved followers bear 700 ms of silence, and their election takes 500 more",
-            withExceptions = AssertionError.class)
     void aLeaderThatLosesPowerAmongStarvedRoutersIsReplacedWithinASecond() {
         assertThat(isElectedWithin(starveThenCutLeadersPower(80, true), 1_000)).isTrue();
+    }
+
+    @Test
+    void aStarvedLeaderAtADistantSiteMayPauseForHalfASecond() {
+        Cluster cluster = distantSites();
+        IntStream.range(0, 3).forEach(router -> cluster.host(router).starve(Delay.micros(5_000, 80_000)));
+        for (int collection = 0; collection < 10; collection++) {
+            cluster.commit(2).world.runFor(Duration.ofSeconds(1));
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(500));
+        }
+
+        assertThat(terms(cluster.warm())).hasSize(1);
     }
 
     @Test
@@ -205,11 +213,7 @@ class FailureDetectionTest {
 
     @Test
     void distantSitesWithJitterCauseNoElectionAndStillFailOverQuickly() {
-        Cluster cluster = new Cluster(1, 3, 1, 3, Cluster.SMALL);
-        Conditions calm = Conditions.CALM;
-        cluster.world.setConditions(
-                new Conditions(Delay.micros(15_000, 35_000), calm.handoff(), calm.worker(), calm.sync(), 0));
-        cluster.startAll().settled();
+        Cluster cluster = distantSites();
         for (int round = 0; round < 200; round++) {
             cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(15));
             cluster.commit(1).world.runFor(Duration.ofSeconds(3));
@@ -221,6 +225,14 @@ class FailureDetectionTest {
         assertThat(isElectedWithin(cluster, 330))
                 .as("three round trips follow the silence")
                 .isTrue();
+    }
+
+    private static Cluster distantSites() {
+        Cluster cluster = new Cluster(1, 3, 1, 3, Cluster.SMALL);
+        Conditions calm = Conditions.CALM;
+        cluster.world.setConditions(
+                new Conditions(Delay.micros(15_000, 35_000), calm.handoff(), calm.worker(), calm.sync(), 0));
+        return cluster.startAll().settled();
     }
 
     private static Cluster starveThenCutLeadersPower(int waitMillisMax, boolean allAreShort) {

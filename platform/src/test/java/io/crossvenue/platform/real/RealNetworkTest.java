@@ -118,6 +118,18 @@ class RealNetworkTest {
         }
     }
 
+    /** Routers rely on this to tell a paused process from a lost machine. */
+    @Test
+    void aConnectionOpensThoughNoThreadAcceptsIt() throws Exception {
+        try (ServerSocket unattended = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            RecordingHandler dialler = new RecordingHandler();
+
+            network.connect(client, new Address(ANY_PORT.host(), unattended.getLocalPort()), dialler);
+
+            assertThat(dialler.opened.get()).isNotNull();
+        }
+    }
+
     @Test
     void whatArrivedBeforeAResetIsHeardEvenIfAWriteMeetsTheResetFirst() throws Exception {
         RecordingHandler reader = new RecordingHandler();

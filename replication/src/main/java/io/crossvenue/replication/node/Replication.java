@@ -111,8 +111,8 @@ public final class Replication implements AutoCloseable {
                             () -> LOG.warn(
                                     "{} has no identity. Asking the other routers for the cluster's identity",
                                     dataDir));
-            new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), port.strain(), this::processSilent)
-                    .start(port, membership);
+            new Heartbeats(host.newLoop("heartbeats"), options.electionTimeout(), port, this::processSilent)
+                    .start(membership);
             port.open();
         } catch (RuntimeException e) {
             folder.close();

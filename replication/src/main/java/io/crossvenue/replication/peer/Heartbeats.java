@@ -22,6 +22,7 @@ public final class Heartbeats {
     private final long timeoutNs;
     private final long startNs;
     private final Map<Integer, End> ends = new TreeMap<>();
+    private final PeerPort port;
     private final Strain strain;
     private final Listener listener;
 
@@ -37,8 +38,9 @@ public final class Heartbeats {
         void silent(int router, long beatNs);
     }
 
-    public Heartbeats(Loop loop, Duration electionTimeout, Strain strain, Listener listener) {
-        this.strain = strain;
+    public Heartbeats(Loop loop, Duration electionTimeout, PeerPort port, Listener listener) {
+        this.port = port;
+        this.strain = port.strain();
         this.listener = listener;
         this.loop = loop;
         this.timeoutNs = electionTimeout.toNanos();
@@ -46,12 +48,12 @@ public final class Heartbeats {
     }
 
     /** Of each pair, the lower number dials. */
-    public void start(Peers peers, Membership membership) {
+    public void start(Membership membership) {
         int self = membership.self();
         if (membership.replicas() > 1) {
-            peers.serve(SERVICE, loop, End::new);
+            port.serve(SERVICE, loop, End::new);
             loop.execute(() -> {
-                peers.keepLinked(
+                port.keepLinked(
                         placement -> placement.partnersOf(self).stream()
                                 .filter(router -> router > self)
                                 .toList(),
@@ -79,6 +81,7 @@ public final class Heartbeats {
     private final class End implements Link.Handler {
         private @Nullable Link link;
         private Silence silence = new Silence(beatNs(), timeoutNs, loop.nowNs());
+        private @Nullable MachineProbe probe;
         private int router;
 
         @Override
@@ -86,6 +89,7 @@ public final class Heartbeats {
             link = opened;
             router = opened.router();
             silence = new Silence(beatNs(), timeoutNs, loop.nowNs());
+            probe = null;
             End earlier = ends.put(router, this);
             if (earlier != null && earlier != this && earlier.link != null) {
                 earlier.link.close();
@@ -98,6 +102,7 @@ public final class Heartbeats {
                     ByteBuffer.wrap(frame),
                     from -> new Beat(BinaryFields.naturalLong(from), BinaryFields.naturalLong(from)));
             silence.heard(loop.nowNs(), beat.ageNs);
+            probe = null;
             strain.heard(router, beat.strainNs);
         }
 
@@ -112,14 +117,31 @@ public final class Heartbeats {
                         2 * Long.BYTES, to -> to.putLong(loop.nowNs() - startNs).putLong(strain.ownNs())));
                 link.flush();
             }
+            probeIfSilent();
             long leftNs = judge();
             if (leftNs > 0 && leftNs < beatNs()) {
                 loop.schedule(leftNs, this::judge);
             }
         }
 
+        /** Strain can excuse a long silence, but only while the router's machine is there. Each silence gets one probe. */
+        private void probeIfSilent() {
+            long nowNs = loop.nowNs();
+            if (probe != null) {
+                probe.look(nowNs);
+            } else if (link != null
+                    && silence.lastedNs(nowNs) >= timeoutNs / 2
+                    && strain.excusesProcessNs(router) > timeoutNs) {
+                probe = new MachineProbe(nowNs + timeoutNs / 2);
+                port.probe(router, loop, probe);
+            }
+        }
+
         private long judge() {
             long leftNs = silence.leftNs(loop.nowNs(), strain.excusesProcessNs(router));
+            if (probe != null) {
+                leftNs = probe.leftNs(leftNs, loop.nowNs());
+            }
             if (leftNs <= 0 && leftNs > -timeoutNs) {
                 listener.silent(router, beatNs());
             }

@@ -180,6 +180,11 @@ public final class PeerPort implements Peers {
         }
     }
 
+    /** Dials without TLS, whose handshake would need the other process to run. Nothing is sent. */
+    void probe(int router, Loop loop, MachineProbe probe) {
+        host.network(null).connect(loop, directory.addressOf(router), probe);
+    }
+
     @Override
     public void isolate(boolean isolated) {
         directory.isolate(isolated);

@@ -65,6 +65,11 @@ final class Silence {
                 BEATS_ALWAYS_ALLOWED * beatNs + Math.max(beatNs, lateNs) - silentNs, excusedNs - (nowNs - heardAtNs));
     }
 
+    /** By the clock, so this process's own pauses are included. */
+    long lastedNs(long nowNs) {
+        return nowNs - heardAtNs;
+    }
+
     private void count(long nowNs) {
         silentNs += Math.min(nowNs - countedToNs, beatNs);
         countedToNs = nowNs;
