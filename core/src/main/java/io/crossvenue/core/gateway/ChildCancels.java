@@ -104,6 +104,7 @@ final class ChildCancels {
             repeatAfterLastEntry(watch);
         }
         watch.cancelSentNs = time.nowNs();
+        watch.signs.cancelSent(poller.timing.venueMicros(watch.cancelSentNs));
         watch.cancelDeferred = false;
         poller.health.sent();
         Objects.requireNonNull(poller.session()).cancel(watch.venueOrder);

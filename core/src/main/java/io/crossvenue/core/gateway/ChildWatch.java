@@ -21,6 +21,8 @@ final class ChildWatch extends Inquiry {
     /** How old its parent was when it was made, if that is an immediate order; else negative. */
     final long parentAgeNs;
 
+    final SignsOfFills signs = new SignsOfFills();
+
     /** The only connection on which it may be written. Null once that chance is used or gone, and if inherited. */
     @Nullable
     VenueConnection boundTo;

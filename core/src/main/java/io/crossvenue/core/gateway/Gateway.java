@@ -71,7 +71,7 @@ public final class Gateway {
         /** The venue says that this is the child's whole size, whether or not it was asked for. */
         default void sized(long order, String childId, long size) {}
 
-        /** One of the order's children has now waited long for an answer, or has had one. */
+        /** One of the order's children has now waited long for an answer, has had one, or may not come back whole. */
         void waitChanged(long order);
 
         /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
@@ -468,6 +468,31 @@ public final class Gateway {
         if (watch != null && !expiry.due(watch)) {
             poller.suspect(watch);
         }
+    }
+
+    /** The feed, last whole at that time, shows a change at a resting child's price, to or from less than its size. */
+    public void levelChanged(String childId, long sizeBefore, long size, long feedMicros) {
+        ChildWatch watch = poller.watch(childId);
+        if (watch != null && watch.signs.levelChanged(sizeBefore, size, feedMicros) && watch.cancelWanted) {
+            listener.waitChanged(watch.order);
+        }
+    }
+
+    /**
+     * How much of a resting child a cancel is likely to bring back. It is less than the ledger has at risk if there are
+     * {@link SignsOfFills}.
+     *
+     * @param shown what the feed, last whole at {@code feedMicros}, shows at the child's price
+     */
+    public long likelyLeft(Child child, long shown, long feedMicros) {
+        ChildWatch watch = poller.watch(child.id());
+        if (watch == null || !watch.acknowledged) {
+            return child.atRisk();
+        }
+        if (shown < child.atRisk()) {
+            watch.signs.shows(shown, feedMicros);
+        }
+        return Math.min(child.atRisk(), watch.signs.mostLeft());
     }
 
     /** The ledger has settled the child without the venue's help. */

@@ -120,6 +120,9 @@ final class ReplyJudge {
         if (answer && !watch.acknowledged) {
             listener.count(RoutingEvent.CHILD_FOUND_BY_QUERY);
         }
+        if (report.state() == ChildState.WORKING) {
+            watch.signs.reported(child.atRisk(), report.asOfMicros(), answer && watch.acknowledged);
+        }
         watch.liveAfterEnd &= !report.state().endedByVenue();
         poller.heard(watch, child, answer);
         if (watch.contradictsEnd(report)) {
@@ -185,6 +188,13 @@ final class ReplyJudge {
             listener.count(reply.about() == About.CANCEL ? RoutingEvent.CANCEL_REFUSED : RoutingEvent.OUTCOME_VAGUE);
             if (watch != null) {
                 reductions.giveUp(watch, watch.reducingTo);
+            }
+            if (watch != null
+                    && watch.cancelSentNs != ChildWatch.NEVER
+                    && reply.about() == About.CANCEL
+                    && reply.trouble() != Trouble.RATE_LIMIT) {
+                watch.signs.cancelRefused();
+                listener.waitChanged(watch.order);
             }
             if (watch != null && watch.asked == 0 && reply.trouble() == Trouble.NONE) {
                 poller.askAboutNow(watch);

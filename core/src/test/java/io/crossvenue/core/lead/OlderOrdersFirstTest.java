@@ -22,10 +22,13 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.core.venue.VenueReport.About;
+import io.crossvenue.core.venue.VenueReport.Trouble;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
 class OlderOrdersFirstTest {
@@ -207,7 +210,6 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A move's claim does not yield to earlier orders", withExceptions = AssertionError.class)
     void anEarlierOrderWhoseChildFailedGetsTheSizeThatALaterOneIsMovingFor() {
         shard.b.shows(true, 4_900, 10);
         shard.b.asks(5_100, 100);
@@ -224,7 +226,6 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A move's claim outlasts the refusal of its cancel", withExceptions = AssertionError.class)
     void aMovingOrderGivesUpTheSizeOnceItsCancelIsRefused() {
         shard.restOnA();
         shard.b.asks(5_000, 100);
@@ -238,19 +239,133 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A move ignores that its child has left the feed", withExceptions = AssertionError.class)
     void noSizeIsKeptForAChildThatTheFeedShowsToHaveGone() {
         shard.restOnA();
-        int price = shard.a.child().price();
-        shard.a.shows(true, price, 100);
-        shard.waitMillis(100);
-        shard.a.shows(true, price, 0);
-        shard.waitMillis(100);
+        feedShowsAtTheChildsPrice(100, 0);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void norIfItsLevelEmptiedBeforeItsAcknowledgementCameAndHasFilledAgain() {
+        VenueReport late = restWithLateAcknowledgement(0);
+        feedShowsAtTheChildsPrice(100, 0, 2_000);
+        shard.a.says(late);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void aLevelThatEmptiedBeforeTheChildArrivedSaysNothingOfIt() {
+        VenueReport late = restWithLateAcknowledgement(25);
+        feedShowsAtTheChildsPrice(100, 0, 100);
+        shard.a.says(late);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
+    }
+
+    @Test
+    void aMovingOrderHoldsOnlyAsMuchAsTheFeedLeavesOfItsChild() {
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(100, 30);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.submit(terms(BUY, 100, 5_000, IOC)))).containsExactly("70 at 5000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"-5, 100 at 5000", "1, 100 at 5100"})
+    void aLaggingFeedEndsAHoldOnlyIfTheChildWentBeforeItsCancel(long goneAfterMillis, String taken) {
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(100);
+        shard.waitMillis(50);
+        offerTwoLevels();
+        long goneMicros = shard.a.now() + goneAfterMillis * 1_000;
+        shard.waitMillis(5);
+
+        shard.a.shows(true, shard.a.child().price(), 0);
+        shard.market.feed("A").caughtUp(goneMicros);
+        shard.waitMillis(1);
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly(taken);
+    }
+
+    @Test
+    void aChildThatTheFeedLeavesOutMovesOnceItsVenueSaysThatItIsLive() {
+        shard.restOnA();
+        shard.waitMillis(600);
+        shard.a.feedCatchesUp();
+        offerTwoLevels();
+        shard.waitMillis(300);
+        assertThat(shard.a.cancels).isEmpty();
+
+        shard.a.answersEveryQuery();
+        feedShowsAtTheChildsPrice(0);
+        shard.waitMillis(250);
+
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
+    @Test
+    void anEarlierRestingOrderDoesNotTakeWhatABolderOneIsMovingFor() {
+        long timid = shard.restOnA();
+        String timidChild = shard.a.child().childId();
+        long bold = shard.submit(terms(BUY, 100, 5_300, GTC));
+        shard.a.reports(WORKING, 0);
+        shard.b.asks(5_000, 150);
+        shard.waitMillis(1);
+
+        shard.a.tells(timidChild, CANCELLED);
+        shard.a.reports(CANCELLED, 0);
+
+        assertThat(takenBy(timid)).containsExactly("50 at 5000");
+        assertThat(takenBy(bold)).containsExactly("100 at 5000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 2", "50, 1"})
+    void fractionsMoveTogetherToAVenueOfWholeContracts(long minSize, int resting) {
+        shard.change(
+                new DeskChange.PutVenues(List.of(shard.ledger.desk().venue("A").withSizeStep(1))));
+        shard.market.feed("A").publish(0, new ListingTerms(100, minSize, null));
+        long order = shard.submit(new Terms(BUY, Outcome.YES, 64, 5_200, GTC, 0));
+        shard.a.reports(WORKING, 0);
+        shard.amend(order, new Amendment("more", 1_01, 0));
+        shard.a.reports(WORKING, 0);
+        assertThat(shard.a.orders).hasSize(resting);
+
+        shard.b.asks(5_000, 100);
+        shard.waitMillis(5);
+        List.copyOf(shard.a.cancels).forEach(child -> shard.a.tells(child.childId(), CANCELLED));
+
+        assertThat(takenBy(order)).containsExactly("1 at 5000");
+    }
+
+    /** Returns the acknowledgement of a child that reaches A after so long, for the test to deliver. */
+    private VenueReport restWithLateAcknowledgement(long tripMillis) {
+        shard.b.shows(true, 4_900, 10);
+        shard.buy(GTC);
+        long atMicros = shard.a.now() + tripMillis * 1_000;
+        return new VenueReport.Found(
+                shard.a.child().childId(), atMicros, 0, atMicros, WORKING, 0, List.of(), Trouble.NONE, "");
+    }
+
+    /** One size every 10 ms. */
+    private void feedShowsAtTheChildsPrice(long... sizes) {
+        for (long size : sizes) {
+            shard.waitMillis(10);
+            shard.a.shows(true, shard.a.child().price(), size);
+            shard.a.feedCatchesUp();
+        }
+    }
+
+    private void offerTwoLevels() {
         shard.b.asks(5_000, 100);
         shard.b.asks(5_100, 100);
         shard.waitMillis(1);
-
-        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
     }
 
     private void rest(Terms terms) {

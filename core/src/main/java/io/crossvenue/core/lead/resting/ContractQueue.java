@@ -1,6 +1,7 @@
 package io.crossvenue.core.lead.resting;
 
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.OrderWalk;
 import io.crossvenue.core.lead.jobs.PacedJobs;
@@ -230,6 +231,13 @@ public final class ContractQueue implements Book.Watcher {
         ours.queueShowed(maker, price, sizeBefore);
         if (level.total() > size) {
             level.eachOver(size, context.liquidity.gateway(book)::suspect);
+        }
+        // A snapshot fills an emptied book, so it does not say what the level had before.
+        long before = book.stale() ? size : sizeBefore;
+        if (level.total() > Math.min(before, size)) {
+            Gateway gateway = context.liquidity.gateway(book);
+            long feedMicros = book.feed().caughtUpMicros();
+            level.eachOver(Math.min(before, size), child -> gateway.levelChanged(child, before, size, feedMicros));
         }
     }
 

@@ -120,9 +120,10 @@ public record ChildRecalls(
         reserved.tend(order, work, leaving);
     }
 
-    /** Whether an amendment has just recalled a child, whose size is better rested in one piece with the free size. */
+    /** Whether a move or an amendment has just recalled a child, whose size is better used in one piece with the free size. */
     public boolean regrouping(Order order, OrderWork work) {
-        return Math.abs(proposals.atMicros() - work.amendedAtMicros) < REGROUP_MICROS && !noneComingBack(order);
+        boolean amended = Math.abs(proposals.atMicros() - work.amendedAtMicros) < REGROUP_MICROS;
+        return (amended || work.move != null) && !noneComingBack(order);
     }
 
     public boolean noneComingBack(Order order) {

@@ -2,9 +2,11 @@ package io.crossvenue.core.lead.routing;
 
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
+import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.Ladder;
+import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -15,6 +17,8 @@ import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -22,7 +26,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
-/** Offers size to an order that waits for it. If the order rests, its child is fetched back, and the size is claimed meanwhile. */
+/** Offers size to an order that waits for it. If the order rests, its children are fetched back, and it holds the size meanwhile. */
 public record Moves(
         Liquidity liquidity,
         OrderScheduler scheduler,
@@ -38,10 +42,10 @@ public record Moves(
     /** And for this share while many of its contract's orders are moving. */
     private static final int CROWD_SHARE_DIVISOR = 2;
 
-    /** A move keeps its size from other orders for two round trips, and this much more for the cancel's commit. */
+    /** A move holds its size for two round trips, and this much more for the cancel's commit, or until the cancel is stuck. */
     private static final long MOVE_MARGIN_NS = 100 * Time.MILLIS;
 
-    /** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is claimed. */
+    /** The size that an order will take once its resting child is back, the limit that allowed it, and until when it is held. */
     record Move(List<Offer> legs, int limit, long untilNs) {}
 
     /** What came of offering the books' size to an order. */
@@ -95,7 +99,7 @@ public record Moves(
         return mayMove && move(order, scheduler.workOf(order), sparing) ? Review.MOVED : Review.PASSED_OVER;
     }
 
-    /** Other orders pass a move's claim by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
+    /** Later orders pass a move's hold by, so it shrinks to what can still be taken, and ends if the cancel's answer is late. */
     void tend(Order order, OrderWork work) {
         Move move = work.move;
         if (move == null) {
@@ -103,21 +107,18 @@ public record Moves(
         }
         end(order, work);
         Terms wanted = Objects.requireNonNullElse(order.amending(), order.terms());
-        long size = wanted.size() - order.reserved();
-        for (Child child : order.unsettledChildren()) {
-            size += recalls.comingBack(child) ? child.atRisk() : 0;
-        }
+        long size = wanted.size() - order.reserved() + likelyLeft(order, comingBack(order));
         boolean timid = wanted.side().cost(wanted.limit() - move.limit) < 0;
         if (size > 0 && !timid && order.stop() == null && move.untilNs - time.nowNs() > 0) {
-            claim(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));
+            hold(order, work, new Move(Planner.split(move.legs, wanted.side(), size), move.limit, move.untilNs));
         }
     }
 
-    /** Gives up the size that the order had claimed for a move. */
+    /** Gives up the size that the order held for a move. */
     void end(Order order, OrderWork work) {
         if (work.move != null) {
+            offers.moveHolds.release(order, work.move.legs);
             work.move = null;
-            liquidity.own(order.key().contract()).release(order.id());
         }
     }
 
@@ -180,65 +181,123 @@ public record Moves(
                 liquidity.rules(book).minTakingSize(), liquidity.rules(book).sizeStep());
     }
 
+    /** Tries each resting child alone, and then the smallest ones together with the free size, for a venue's least size. */
     private boolean move(Order order, OrderWork work, boolean sparing) {
-        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
+        Move begun = work.move;
+        if (begun != null) {
+            return chooseAgain(order, work, begun);
+        }
+        List<Child> movable = new ArrayList<>(1);
         for (Child child : order.unsettledChildren()) {
-            Move begun = work.move;
-            if (begun != null && recalls.comingBack(child)) {
-                end(order, work);
-                claim(
-                        order,
-                        work,
-                        new Move(legsFor(order, work, child), order.terms().limit(), begun.untilNs));
-                return true;
+            if (child.state() == ChildState.WORKING
+                    && child.intent().resting()
+                    && (!sparing || liquidity.gateway(child).hasRoomToSpare())
+                    && recalls.reachable(order, child)) {
+                if (begin(order, work, List.of(child), 0, sparing)) {
+                    return true;
+                }
+                movable.add(child);
             }
-            if (begun != null
-                    || child.state() != ChildState.WORKING
-                    || !child.intent().resting()
-                    || (sparing && !liquidity.gateway(child).hasRoomToSpare())
-                    || !liquidity.showsAtLeast(order, Sizes.roundDown(child.atRisk() / divisor, Sizes.ONE))
-                    || !recalls.reachable(order, child)) {
-                continue;
-            }
-            List<Offer> legs = legsFor(order, work, child);
-            if (Offer.size(legs) * divisor >= child.atRisk()
-                    && worthMoving(order, work, child, legs)
-                    && legs.stream().allMatch(leg -> queued.firstBefore(order, leg, Set.of()) == SideQueue.NOBODY)) {
-                events.accept(RoutingEvent.RESTING_CHILD_MOVED);
-
-                long claimNs = 2 * liquidity.gateway(child).timing().usualRoundTripNs() + MOVE_MARGIN_NS;
-                claim(order, work, new Move(legs, order.terms().limit(), time.nowNs() + claimNs));
-                liquidity.gateway(child).cancel(child.id());
+        }
+        movable.sort(Comparator.comparingLong(Child::atRisk));
+        for (int count = order.free() > 0 ? 1 : 2; count <= movable.size(); count++) {
+            List<Child> smallest = movable.subList(0, count);
+            if (!tooSmallSomewhere(order, smallest.get(count - 1))) {
+                break;
+            } else if (begin(order, work, smallest, order.free(), sparing)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** What the child's size would take if it were back now. */
-    private List<Offer> legsFor(Order order, OrderWork work, Child child) {
-        Taker taker = scheduler.taker(order, work, child.atRisk());
-        Predicate<Book> usable = book ->
-                !reaches(order, child, book) && scheduler.usable(order, work, book) && offers.counts(taker, book);
+    private boolean tooSmallSomewhere(Order order, Child child) {
+        return liquidity.books(order).stream().anyMatch(book -> child.atRisk() < leastSize(book));
+    }
+
+    /** Fetches these children back, if what they and so much free size could take is worth their places. */
+    private boolean begin(Order order, OrderWork work, List<Child> children, long free, boolean sparing) {
+        int divisor = sparing ? CROWD_SHARE_DIVISOR : MOVE_SHARE_DIVISOR;
+        long left = likelyLeft(order, children);
+        if (left == 0 || !liquidity.showsAtLeast(order, Sizes.roundDown(left / divisor, Sizes.ONE))) {
+            return false;
+        }
+        List<Offer> legs = legsFor(order, work, children, left + free);
+        if (Offer.size(legs) * divisor < left
+                || Offer.size(legs) <= free
+                || !worthMoving(order, work, left + free, legs)
+                || legs.stream().anyMatch(leg -> queued.firstBefore(order, leg, Set.of()) != SideQueue.NOBODY)) {
+            return false;
+        }
+        long tripNs = 0;
+        for (Child child : children) {
+            tripNs = Math.max(tripNs, liquidity.gateway(child).timing().usualRoundTripNs());
+        }
+        long holdNs = Math.min(2 * tripNs + MOVE_MARGIN_NS, Gateway.STUCK_NS);
+        hold(order, work, new Move(legs, order.terms().limit(), time.nowNs() + holdNs));
+        for (Child child : children) {
+            events.accept(RoutingEvent.RESTING_CHILD_MOVED);
+            liquidity.gateway(child).cancel(child.id());
+        }
+        return true;
+    }
+
+    private boolean chooseAgain(Order order, OrderWork work, Move begun) {
+        List<Child> children = comingBack(order);
+        if (children.isEmpty()) {
+            return false;
+        }
+        end(order, work);
+        List<Offer> legs = legsFor(order, work, children, likelyLeft(order, children) + order.free());
+        hold(order, work, new Move(legs, order.terms().limit(), begun.untilNs));
+        return true;
+    }
+
+    private List<Child> comingBack(Order order) {
+        return order.unsettledChildren().stream().filter(recalls::comingBack).toList();
+    }
+
+    /** How much cancels are likely to bring back of these children. It asks about each that seems to have unreported fills. */
+    private long likelyLeft(Order order, List<Child> children) {
+        long size = 0;
+        for (Child child : children) {
+            Book book = liquidity.bookOf(order, child);
+            Gateway gateway = liquidity.gateway(child);
+            Own own = Liquidity.ownChild(order, child);
+            long left = book != null && own.resting() && book.state() == Book.State.OPEN && !book.stale()
+                    ? gateway.likelyLeft(child, book.side(own.side()).sizeAt(own.price()), book.feed().caughtUpMicros())
+                    : gateway.likelyLeft(child, Long.MAX_VALUE, 0);
+            if (left < child.atRisk()) {
+                gateway.suspect(child.id());
+            }
+            size += left;
+        }
+        return size;
+    }
+
+    /** What so much of the order would take if these children were back now. */
+    private List<Offer> legsFor(Order order, OrderWork work, List<Child> children, long size) {
+        Taker taker = scheduler.taker(order, work, size);
+        Predicate<Book> usable = book -> children.stream().noneMatch(child -> reaches(order, child, book))
+                && scheduler.usable(order, work, book)
+                && offers.counts(taker, book);
         List<Offer> offered = colleagues.choose(taker, usable, false).offers().stream()
                 .map(offer -> offers.inAllRounds(taker, offer))
                 .toList();
-        return Planner.split(offered, order.terms().side(), child.atRisk());
+        return Planner.split(offered, order.terms().side(), size);
     }
 
-    /** Without a claim, every standing order would come back for the same size. */
-    private void claim(Order order, OrderWork work, Move move) {
+    private void hold(Order order, OrderWork work, Move move) {
         work.move = move;
         scheduler.later(order, work, move.untilNs - time.nowNs());
-        move.legs.forEach(leg -> liquidity.holdWhileWaiting(order.id(), order, leg));
+        offers.moveHolds.hold(order, move.legs);
     }
 
-    /** Whether the legs are worth the child's place, and what they leave of it can rest again or is the smaller part. */
-    private boolean worthMoving(Order order, OrderWork work, Child child, List<Offer> legs) {
+    /** Whether the order has children enough for the legs, and what they leave of the size can rest again or is the smaller part. */
+    private boolean worthMoving(Order order, OrderWork work, long size, List<Offer> legs) {
         long taken = Offer.size(legs);
-        long left = child.atRisk() - taken;
-        return taken > 0
-                && (left == 0 || order.children().size() + legs.size() < order.childrenMax())
+        long left = size - taken;
+        return (left == 0 || order.children().size() + legs.size() < order.childrenMax())
                 && (left <= taken || resting.place(order, left, book -> scheduler.usable(order, work, book)) != null);
     }
 

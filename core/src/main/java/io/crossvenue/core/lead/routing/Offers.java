@@ -23,11 +23,13 @@ final class Offers {
     private static final long FEED_EXPECTED_MICROS = 2_000_000;
 
     final VenueCaps caps;
+    final MoveHolds moveHolds;
     private final Liquidity liquidity;
     private final OrderScheduler scheduler;
 
     Offers(VenueCaps caps, Liquidity liquidity, OrderScheduler scheduler) {
         this.caps = caps;
+        moveHolds = new MoveHolds(liquidity);
         this.liquidity = liquidity;
         this.scheduler = scheduler;
     }
@@ -242,7 +244,7 @@ final class Offers {
             if (free >= Math.min(shown, taker.size())) {
                 return free;
             }
-            long withYielded = shown + ours.yieldedTo(taker.number(), side, price);
+            long withYielded = shown + moveHolds.yieldedTo(taker, book, price);
             // An order that may wait no more sends a child for the size that is likely to be there.
             return Math.min(
                     shown,

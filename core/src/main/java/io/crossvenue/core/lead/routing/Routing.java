@@ -406,7 +406,6 @@ public final class Routing implements Decisions.Decider {
                 && proposals.propose(new OrderEdit.MarkUnanswered(order.number(), unanswered))
                 && unanswered) {
             events.accept(RoutingEvent.ORDER_UNANSWERED);
-            moves.end(order, work);
         }
     }
 

@@ -1,0 +1,86 @@
+package io.crossvenue.core.gateway;
+
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Signs that a resting child has traded more than its reports say: the feed showed less than the child's size at its
+ * price, or the venue refused to cancel it. They prove nothing, so they never free the child's size. They only keep its
+ * order from holding other size in its place. All times are on the venue's clock.
+ */
+final class SignsOfFills {
+    private static final int LOWS_MAX = 8;
+
+    /** By time, the least that the child's level has shown since then, so the sizes rise. Null while there is none. */
+    private @Nullable NavigableMap<Long, Long> lows;
+
+    /** The reports account for every fill up to this time. */
+    private long reportedMicros;
+
+    /** From this time on, our own cancel may be why the level is smaller. */
+    private long cancelledMicros = Long.MAX_VALUE;
+
+    /** The feed's time when the level last changed after the cancel had left. */
+    private long changedAfterMicros = Long.MIN_VALUE;
+
+    private boolean cancelRefused;
+
+    /** An answer has contradicted the feed, which may leave out deep levels. */
+    private boolean feedMisleads;
+
+    /** The venue says that so much of the child was working at that time. */
+    void reported(long size, long asOfMicros, boolean answer) {
+        if (lows != null) {
+            NavigableMap<Long, Long> explained = lows.headMap(asOfMicros, true);
+            feedMisleads |= answer && explained.values().stream().anyMatch(low -> low < size);
+            explained.clear();
+            lows = lows.isEmpty() ? null : lows;
+        }
+        reportedMicros = Math.max(reportedMicros, asOfMicros);
+    }
+
+    void cancelSent(long atMicros) {
+        cancelledMicros = Math.min(cancelledMicros, atMicros);
+    }
+
+    void cancelRefused() {
+        cancelRefused = true;
+    }
+
+    /**
+     * The level has changed since the feed's last whole batch. Returns whether that may have happened before any cancel.
+     * Once a cancel has left, only the end of the batch can tell, so the change counts when {@link #shows} is called.
+     */
+    boolean levelChanged(long sizeBefore, long size, long feedMicros) {
+        if (cancelledMicros == Long.MAX_VALUE) {
+            shows(sizeBefore, feedMicros);
+            shows(size, feedMicros + 1);
+        } else {
+            changedAfterMicros = feedMicros;
+        }
+        return feedMicros < cancelledMicros;
+    }
+
+    /** The child's level had this size at that time. */
+    void shows(long size, long atMicros) {
+        if (atMicros <= Math.max(reportedMicros, changedAfterMicros) || atMicros >= cancelledMicros) {
+            return;
+        }
+        if (lows == null) {
+            lows = new TreeMap<>();
+        }
+        lows.values().removeIf(low -> low >= size);
+        if (lows.size() < LOWS_MAX) {
+            lows.putIfAbsent(lows.isEmpty() ? atMicros : Math.max(atMicros, lows.lastKey()), size);
+        }
+    }
+
+    /** The most that the child seems to have left. */
+    long mostLeft() {
+        if (cancelRefused) {
+            return 0;
+        }
+        return lows == null || feedMisleads ? Long.MAX_VALUE : lows.firstEntry().getValue();
+    }
+}
