@@ -25,6 +25,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Routing around a sick venue](sick-venues.md)
 - [Size that is queued ahead of a colleague](size-ahead-of-a-colleague.md)
 - [Bounding stepping aside](stepping-aside-bounds.md)
+- [What a moving order may hold](what-a-move-holds.md)
 
 ## Children and venues
 

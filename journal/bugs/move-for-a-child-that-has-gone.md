@@ -1,6 +1,6 @@
 # A move claims size for a child that the feed has shown to be gone
 
-**Open.** At `5450c020`, this run fails its audit with `price-passed-over`:
+At `5450c020`, this run failed its audit with `price-passed-over`:
 
 ```
 ./crossvenue sim scenarios/sick-venue.yaml --seed 7731907 \
@@ -30,14 +30,13 @@ The audit lets such a claim stand for the venue's stated round trip after the fi
 **The suspects.** `fa8e72e5` lets a moving order choose again, which spread this claim to fir. It made the loss larger, but did not cause it.
 In a replay where this order could not choose again, the new order sent 84 to fir and 45 to elm, and the audit still failed for alder. `3dcf6bc9` changed waits for refills, and the new order had none.
 
-**Recipe.** `OlderOrdersFirstTest.noSizeIsKeptForAChildThatTheFeedShowsToHaveGone` is marked `@ExpectedToFail`.
-A buy rests on A, whose feed shows it and then shows its level empty, with no report. B then offers 100 at 0.50 and 100 at 0.51. A new `ioc` buy should take 0.50, and takes 0.51.
+**Recipe.** `OlderOrdersFirstTest.noSizeIsKeptForAChildThatTheFeedShowsToHaveGone` failed.
+A buy rests on A, whose feed shows it and then shows its level empty, with no report. B then offers 100 at 0.50 and 100 at 0.51. A new `ioc` buy should take 0.50, and took 0.51.
 
-That test is simpler than the run, and a fix that looks only at the current book would pass it and still fail the seed. Add a case in which the level empties before the acknowledgement is heard, and other firms then fill it again.
+That test is simpler than the run, and a fix that looks only at the current book would pass it and still fail the seed. So there is also a case in which the level empties before the acknowledgement is heard, and other firms then fill it again.
 
-**Proposed fix, not built.** For each price at which the desk has a resting child, acknowledged or not, remember the venue's time at which a whole feed last showed the level empty.
-If that is later than the child's acknowledgement, ask about the child, and claim nothing for it until an answer shows it live. Its own size stays reserved, since a feed proves no fill.
-Also cap a move's claim at about half a second, for fills that a feed cannot reveal. That cap alone would not have saved this order, which came 459 ms into the claim.
+**Fix.** A move holds no more than the least that the feed has shown at its child's price since the child's last report. [The design note](../what-a-move-holds.md) has the rule.
+The first test's feed gave no times, so its changes could as well have come before the child arrived. It now gives them.
 
 **Further seeds.** Seeds 7731908 to 7731917 were run at `7475fcc3`, with 20 traders and 20,000 market updates a second.
 

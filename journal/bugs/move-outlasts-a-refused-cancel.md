@@ -1,6 +1,6 @@
 # A move keeps its claim after its cancel is refused
 
-**Open.** At `5450c020`, this run fails its audit with `price-passed-over`:
+At `5450c020`, this run failed its audit with `price-passed-over`:
 
 ```
 ./crossvenue sim scenarios/price-run.yaml --seed 7731907 \
@@ -26,10 +26,10 @@ A refusal does not prove a fill, so the child's size must stay reserved. But the
 
 We suspected `fa8e72e5` and `3dcf6bc9`. Neither changed this rule: the claim was made once, and the new order never waited for a refill.
 
-**Recipe.** `OlderOrdersFirstTest.aMovingOrderGivesUpTheSizeOnceItsCancelIsRefused` is marked `@ExpectedToFail`.
-A buy rests on A, and B then offers 100 at 0.50 and 100 at 0.51. A refuses the move's cancel. A new `ioc` buy should take 0.50, and takes 0.51.
+**Recipe.** `OlderOrdersFirstTest.aMovingOrderGivesUpTheSizeOnceItsCancelIsRefused` failed.
+A buy rests on A, and B then offers 100 at 0.50 and 100 at 0.51. A refuses the move's cancel. A new `ioc` buy should take 0.50, and took 0.51.
 
-**Proposed fix, not built.** Note the refusal in `ChildWatch`, and have the order decided again. `Moves` should then count that child as not coming back, both in `tend` and when it chooses again.
-Leave out a refusal for the venue's rate, since that cancel is repeated at once. If the child does come back, its order may have lost the size, as it can [after a late answer](move-claims-size-too-long.md).
+**Fix.** A refusal ends the move's hold at once, as part of [one rule for what a move may hold](../what-a-move-holds.md).
+A refusal for the venue's rate does not, since that cancel is repeated at once. If the child does come back, its order may have lost the size, as it can [after a late answer](move-claims-size-too-long.md).
 
 [A related bug](move-for-a-child-that-has-gone.md) has the results of further seeds.

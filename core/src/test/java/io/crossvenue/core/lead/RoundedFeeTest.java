@@ -20,6 +20,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** At 0.82 the fee is a cent each for a fill of up to 19. For one of 20 it breaks a limit of 0.8097. */
 class RoundedFeeTest {
@@ -56,6 +57,14 @@ class RoundedFeeTest {
         sellInBitesOfFour(129);
 
         assertThat(shard.a.orders).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(value = "An order takes no small bites if it needs over 32", withExceptions = AssertionError.class)
+    void anOrderThatNeedsOver32SmallBitesTakesThemToo() {
+        sellInBitesOfFour(129);
+
+        assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(4_00L);
     }
 
     @Test

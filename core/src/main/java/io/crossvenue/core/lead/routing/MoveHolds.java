@@ -32,7 +32,8 @@ final class MoveHolds {
         for (Offer leg : legs) {
             liquidity.holdWhileWaiting(order.id(), order, leg);
             liquidity.own(leg.book()).yieldToEarlier(order.id(), order.number());
-            held.computeIfAbsent(leg.book(), first -> new TreeMap<>()).put(order.number(), new Held(order.terms(), leg));
+            held.computeIfAbsent(leg.book(), first -> new TreeMap<>())
+                    .put(order.number(), new Held(order.terms(), leg));
         }
     }
 

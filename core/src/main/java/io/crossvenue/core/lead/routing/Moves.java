@@ -265,7 +265,10 @@ public record Moves(
             Gateway gateway = liquidity.gateway(child);
             Own own = Liquidity.ownChild(order, child);
             long left = book != null && own.resting() && book.state() == Book.State.OPEN && !book.stale()
-                    ? gateway.likelyLeft(child, book.side(own.side()).sizeAt(own.price()), book.feed().caughtUpMicros())
+                    ? gateway.likelyLeft(
+                            child,
+                            book.side(own.side()).sizeAt(own.price()),
+                            book.feed().caughtUpMicros())
                     : gateway.likelyLeft(child, Long.MAX_VALUE, 0);
             if (left < child.atRisk()) {
                 gateway.suspect(child.id());

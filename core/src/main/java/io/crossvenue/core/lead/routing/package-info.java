@@ -47,6 +47,11 @@
  * least a twentieth of its own. It rests again once less than that is left. After eight moves in a contract, smaller
  * size than half of a child's own waits for the next round, which comes four times a second.
  *
+ * <p>Children that are too small for a venue move together, with the order's free size. Meanwhile the order holds what
+ * it will take, for two round trips and 100 ms, or at most a second. An earlier order may still take that size, unless
+ * it too rests or waits under {@code workForMs}, with a more timid limit. An order holds nothing for a child whose cancel
+ * was refused, and no more than the least that the feed has shown at the child's price since its last report.
+ *
  * <p>Before an order takes, older orders that rest or wait under {@code workForMs} are offered that size, boldest
  * first. The newer order goes ahead once eight of them have passed it over, once 512 orders have been looked at,
  * or while 256 of the shard's orders are already moving.

@@ -1,0 +1,36 @@
+# What a moving order may hold
+
+## The problem
+
+A resting order that sees size on another venue cancels its child, and holds that size until the child is back. Later orders pass the size by, so a wrong hold makes them pay more.
+The hold had rules of its own, and four faults were found in them within a day:
+
+- It did not yield to earlier orders, as every other waiting order's hold does.
+- It [outlasted a refused cancel](bugs/move-outlasts-a-refused-cancel.md).
+- It was made for [a child that the feed had shown to be gone](bugs/move-for-a-child-that-has-gone.md).
+- It was made for one child at a time. So children of 0.64 and 0.37 never moved to a venue of whole contracts, and nor did a child of 0.64 beside a free 0.37.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| No hold at all | Not built. Every standing order would give up its place for the same size, and any newer order would get there first. |
+| Yield to every earlier order | Standing orders are offered size boldest first. With 150 on offer, a timid order of 100 whose cancel was answered first would take 100, and leave a bolder one 50. |
+| Yield to earlier orders, except more timid ones that also wait for new size | Chosen (`MoveHolds`). |
+| Make no move while a child may have an unreported fill | Not built. A small fill whose report is a moment behind the feed would let a newer order go first. |
+| Hold what the cancels are likely to bring back | Chosen (`SignsOfFills`). One figure serves a new move, its later decisions and a second choice of size. |
+
+## The rule
+
+A child's likely size is what the ledger has at risk, or the least that its level has shown since its last report, or nothing once its cancel has been refused.
+Only the venue's times count, since a feed can be ahead of the reports or behind them. A level that was empty before the child arrived says nothing, and nor does one that emptied after our cancel could have arrived.
+
+A feed proves no fill, so the child's own size stays reserved, and the venue is asked. If it answers that the child is live, the feed is ignored for that child. Otherwise a feed that leaves out deep levels would keep a child from ever moving.
+
+A hold now lasts for at most a second. It used to end when its order was marked as paused, which did not happen if the order was paused already.
+
+A fill that other firms' size hides, and whose report is late, still leaves a hold standing until the cancel is refused. The router then sees exactly what it would see of a live child.
+
+## Tests
+
+`OlderOrdersFirstTest` has a case for each of these. Seed 7731907 of `price-run` and `sick-venue` now passes, though any change gives a seed another course.
