@@ -10,33 +10,52 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** One child's fills and corrections in a draft, and the ways to add a correction to them. */
-record ChildTrades(TradeDraft draft, Child child) {
+/**
+ * One child's fills and corrections in a draft, and the ways to add a correction to them. Only this package can make
+ * one, so it decides who adds corrections.
+ */
+public final class ChildTrades {
     /** The id of a bust that takes back what an operator booked and the venue did not bear out. */
-    static final String UNCONFIRMED = "unconfirmed";
+    public static final String UNCONFIRMED = "unconfirmed";
+
+    private final TradeDraft draft;
+    private final Child child;
+
+    ChildTrades(TradeDraft draft, Child child) {
+        this.draft = draft;
+        this.child = child;
+    }
+
+    public TradeDraft draft() {
+        return draft;
+    }
+
+    public Child child() {
+        return child;
+    }
 
     /** Some of a trade's size, with its share of the fee. */
-    static Fill part(Fill trade, long size) {
+    public static Fill part(Fill trade, long size) {
         // Counted in contracts, so that the share is rounded as it was when older logs were written.
         double share = trade.feeMicros() * Sizes.approximate(size) / Sizes.approximate(trade.size());
         return trade.with(trade.price(), size, Math.round(share));
     }
 
-    static long sizeOf(List<Fill> trades) {
+    public static long sizeOf(List<Fill> trades) {
         return trades.stream().mapToLong(Fill::size).sum();
     }
 
     /** The gross size that the order shows for the child: its fills and late fills. */
-    long booked() {
+    public long booked() {
         return child.filled() + sizeOf(corrections(Kind.LATE_FILL));
     }
 
-    boolean byHand(Fill fill) {
+    public boolean byHand(Fill fill) {
         return child.gaveByHand(fill);
     }
 
     /** What stands, in a list of the caller's own. */
-    List<Fill> net() {
+    public List<Fill> net() {
         List<Fill> net = new ArrayList<>(Correction.net(draft.fills, draft.corrections));
         net.removeIf(trade -> !trade.childId().equals(child.id()));
         return net;
@@ -60,7 +79,7 @@ record ChildTrades(TradeDraft draft, Child child) {
     }
 
     /** What has been busted, or added as a late fill, under this id. */
-    long sizeUnder(String id) {
+    public long sizeUnder(String id) {
         long size = 0;
         Correction piece;
         for (int n = 1; (piece = draft.correction(child.id(), idOfPiece(id, n))) != null; n++) {
@@ -70,7 +89,7 @@ record ChildTrades(TradeDraft draft, Child child) {
     }
 
     /** Books what the order lacks of the execution, up to {@code most}, and returns that size. */
-    long addLateFill(Execution execution, long most) {
+    public long addLateFill(Execution execution, long most) {
         Fill fill = draft.fill(child.id(), execution.execId());
         long booked = (fill == null ? 0 : fill.size()) + sizeUnder(execution.execId());
         long size = Math.min(most, execution.size() - booked);
@@ -82,7 +101,7 @@ record ChildTrades(TradeDraft draft, Child child) {
     }
 
     /** Gives a trade the execution's price and fee, unless it has a later price already. */
-    void reprice(String id, Fill old, Execution execution, long venueAtMicros) {
+    public void reprice(String id, Fill old, Execution execution, long venueAtMicros) {
         if (corrections(Kind.PRICE).stream()
                 .noneMatch(later -> later.execId().equals(old.execId()) && later.venueAtMicros() > venueAtMicros)) {
             Fill whole = old.with(execution.price(), execution.size(), execution.feeMicros());
@@ -90,7 +109,7 @@ record ChildTrades(TradeDraft draft, Child child) {
         }
     }
 
-    void add(Kind kind, String id, Fill trade, long venueAtMicros) {
+    public void add(Kind kind, String id, Fill trade, long venueAtMicros) {
         int piece = 1;
         while (draft.correction(child.id(), idOfPiece(id, piece)) != null) {
             piece++;

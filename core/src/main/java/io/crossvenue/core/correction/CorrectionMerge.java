@@ -5,6 +5,7 @@ import io.crossvenue.core.order.Correction.Kind;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Restatement;
+import java.util.function.ToLongBiFunction;
 
 /**
  * Turns what a venue says of one child into corrections. Any order and any repetition of its reports leave the same
@@ -22,7 +23,7 @@ public final class CorrectionMerge {
      *
      * @return how much of the child's cumulative size the venue has now given prices for
      */
-    long mergeLate(ChildReport report) {
+    long mergeLate(ChildReport report, ToLongBiFunction<ChildTrades, ChildReport> withoutWords) {
         Child child = trades.child();
         OperatorFills given = new OperatorFills(trades);
         if (given.isEmpty()) {
@@ -33,7 +34,7 @@ public final class CorrectionMerge {
             report.executions().forEach(this::restate);
             return trades.booked();
         } else if (given.correctedWithoutWords()) {
-            return new MergeBySize(trades).merge(report);
+            return withoutWords.applyAsLong(trades, report);
         }
         report.executions().stream().filter(given::heardBefore).forEach(this::restate);
         return given.merge(report);

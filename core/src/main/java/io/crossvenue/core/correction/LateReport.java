@@ -3,6 +3,7 @@ package io.crossvenue.core.correction;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** A report about a child whose own fills can no longer change, because its order is final or an operator settled it. */
@@ -23,10 +24,16 @@ public final class LateReport {
      * Adds the corrections to the draft.
      *
      * @param known the child as a stray, if it is one
+     * @param withoutWords merges a report as release 0.2.0 did, which kept none of the venue's words
      * @param against how the report would contradict the child, were it not late
      */
     public LateReport(
-            TradeDraft draft, ChildReport report, @Nullable Stray known, boolean keepsWords, Supplier<String> against) {
+            TradeDraft draft,
+            ChildReport report,
+            @Nullable Stray known,
+            boolean keepsWords,
+            ToLongBiFunction<ChildTrades, ChildReport> withoutWords,
+            Supplier<String> against) {
         Child child = draft.child(report.childId());
         ChildTrades trades = new ChildTrades(draft, child);
         long booked = trades.booked();
@@ -38,8 +45,8 @@ public final class LateReport {
         foundLive = known != null && !told && report.state() == ChildState.WORKING;
 
         long itemised = keepsWords
-                ? new CorrectionMerge(draft, child).mergeLate(report)
-                : new MergeBySize(trades).merge(report);
+                ? new CorrectionMerge(draft, child).mergeLate(report, withoutWords)
+                : withoutWords.applyAsLong(trades, report);
         filledMore = keepsWords ? report.filled() > child.filled() : itemised > booked;
 
         boolean unitemised = report.filled() > itemised;

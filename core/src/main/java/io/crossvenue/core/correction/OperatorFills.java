@@ -41,7 +41,7 @@ final class OperatorFills {
         return given.isEmpty();
     }
 
-    /** Whether {@link MergeBySize} has been at work on these fills. */
+    /** Whether {@code MergeBySize} has been at work on these fills. */
     boolean correctedWithoutWords() {
         return words().isEmpty()
                 && draft.corrections.stream()

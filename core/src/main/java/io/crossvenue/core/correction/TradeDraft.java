@@ -53,8 +53,7 @@ public class TradeDraft {
         return TradeList.find(fills, childId, execId);
     }
 
-    @Nullable
-    Correction correction(String childId, String id) {
+    public @Nullable Correction correction(String childId, String id) {
         return TradeList.find(corrections, childId, id);
     }
 

@@ -32,7 +32,7 @@ public sealed interface Command
                 OrderEdit,
                 PositionCommand,
                 SessionCommand,
-                TombstoneReplay.Logged,
+                TombstoneCommand,
                 ShardCommand {
     /** Returns whether anything changed. A command that throws a {@code Refusal} has changed nothing. */
     boolean applyTo(Ledger ledger, long atMicros);

@@ -4,6 +4,7 @@ import io.crossvenue.core.correction.CorrectionCursor;
 import io.crossvenue.core.correction.FollowUps;
 import io.crossvenue.core.correction.LateReport;
 import io.crossvenue.core.correction.Stray;
+import io.crossvenue.core.legacy.MergeBySize;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Holding;
 import io.crossvenue.core.order.Note;
@@ -86,7 +87,13 @@ public final class LateNews {
 
     private static LateReport merge(
             OrderDraft draft, Command.Report report, @Nullable Stray known, boolean keepsWords) {
-        return new LateReport(draft, report, known, keepsWords, () -> ReportMerge.contradiction(draft.old, report));
+        return new LateReport(
+                draft,
+                report,
+                known,
+                keepsWords,
+                MergeBySize::merge,
+                () -> ReportMerge.contradiction(draft.old, report));
     }
 
     boolean notFound(String childId) {

@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.history.HistoryIntegrity;
 import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.legacy.TombstoneReplay;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;

@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.DeskStaging;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.history.HistoryState;
+import io.crossvenue.core.legacy.TombstoneReplay;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.position.PositionState;

@@ -1,5 +1,6 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.legacy.SpentIdsReplay;
 import io.crossvenue.core.order.Amendment;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
@@ -123,7 +124,7 @@ public final class Trimming {
         Trimmed fewer = before.plusDropped(dropped);
         draft.trimmed = rules.atLeast(LedgerRules.FROM_0_5)
                 ? fewer.plusSpent(ids)
-                : SpentIdsReplay.plusDropped(fewer, ids, rules);
+                : SpentIdsReplay.plusDropped(fewer, ids, !rules.atLeast(LedgerRules.FROM_0_4));
         draft.amendments = List.copyOf(order.amendmentsFrom(draft.trimmed.amendments()));
         draft.timeline =
                 new Timeline(draft.timeline.firstVersion(), stepsLeft(order, steps, first), draft.timeline.cancelId());

@@ -2,6 +2,7 @@ package io.crossvenue.core.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.core.legacy.TombstoneReplay;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import org.junit.jupiter.api.Test;
@@ -28,7 +29,7 @@ class TombstoneReplayTest {
 
     private void set(String id, long staleAtMicros, long atMicros) {
         ledger.apply(
-                new TombstoneReplay.SetTombstone(
+                new TombstoneCommand.SetTombstone(
                         new TombstoneReplay.Tombstone(new OrderKey("T", "C", id), staleAtMicros)),
                 atMicros);
     }

@@ -54,10 +54,8 @@ public final class Client {
     private void connect(@Nullable Trust trust) throws InterruptedException, ConfigError {
         for (int i = 0; i < options.traders; i++) {
             Caller caller = addTrader();
-            List<OrderStream> own = new ArrayList<>(List.of(new OrderStream(caller, OrderStream.Kind.WHOLE)));
-            if (!options.basicTerms) {
-                own.add(new OrderStream(caller, OrderStream.Kind.SMALL));
-            }
+            List<OrderStream> own = List.of(
+                    new OrderStream(caller, OrderStream.Kind.WHOLE), new OrderStream(caller, OrderStream.Kind.SMALL));
             own.forEach(stream -> streams.start(stream::run));
             boolean fix = i % 2 == 0 && !options.fixAddresses.isEmpty();
             traders.add(new Trader(caller, own, fix ? new FixSession(caller, options.fixAddresses, trust) : null));
@@ -71,21 +69,17 @@ public final class Client {
         OrderDraw draw = new OrderDraw(options, traders.get(0).caller());
         long end = Micros.now() + options.seconds * Micros.SECOND;
         Tasks tasks = new Tasks();
-        if (!options.basicTerms) {
-            audit(draw, end, tasks);
-        }
+        audit(draw, end, tasks);
         tasks.start(() ->
                 repeat(end, 200, () -> draw.refreshOneBook(Chance.oneOf(traders).caller())));
         tasks.start(() -> repeat(end, 300, () -> Chance.oneOf(traders).dropAConnection()));
         tasks.start(() ->
                 repeat(end, 4000, () -> new Blotter(Chance.oneOf(traders).caller()).list(false)));
         tasks.start(() -> repeat(end, 1000, () -> new ControlsDrill(operator, draw, addTrader()).play()));
-        if (!options.basicTerms) {
-            tasks.start(() ->
-                    repeat(end, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(end)));
-            tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).cancelAll()));
-            tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).dieUnderALease()));
-        }
+        tasks.start(() ->
+                repeat(end, 500, () -> new Quoter(Chance.oneOf(traders).caller(), draw).play(end)));
+        tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).cancelAll()));
+        tasks.start(() -> repeat(end, 500, () -> new BotDrill(draw, addTrader()).dieUnderALease()));
         repeat(end, 1000 / options.perSec, () -> {
             int index = Chance.between(0, traders.size() - 1);
             Trader trader = traders.get(index);

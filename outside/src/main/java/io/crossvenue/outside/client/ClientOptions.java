@@ -47,7 +47,4 @@ public final class ClientOptions {
 
     @Option(names = "--traders", description = "Default: 12.")
     int traders = 12;
-
-    @Option(names = "--basic-terms", description = "Use only what release 0.1.0 has.")
-    boolean basicTerms;
 }

@@ -37,7 +37,7 @@ final class OrderDraw {
         String contract = Chance.oneOf(options.contracts);
         Caller.Answer answer = caller.once(book(contract));
         note(contract, answer);
-        if (answer.call().succeeded() && !options.basicTerms) {
+        if (answer.call().succeeded()) {
             Levels levels = Json.read(answer.body(), Levels.class);
             caller.record(new Book(
                     answer.call().t(), answer.call().sent(), contract, best(levels.bids()), best(levels.asks())));
@@ -53,7 +53,6 @@ final class OrderDraw {
         int bid = bidCents.getOrDefault(contract, 50);
         int reach = rests ? Chance.between(-2, 3) : Chance.between(1, 7);
         int cents = (yes ? bid : 100 - bid) + (buy ? reach : -reach);
-        boolean extras = !options.basicTerms;
         return new Terms(
                 nextId(trader),
                 contract,
@@ -63,9 +62,9 @@ final class OrderDraw {
                 price(cents),
                 timeInForce,
                 timeInForce.equals("gtd") ? fromNow(Chance.between(3000, 12_000)) : null,
-                extras && Chance.percent(40) ? fromNow(Chance.oneOf(List.of(-2000, 5, 300, 3000, 10_000))) : null,
-                extras && Chance.percent(10) ? List.of(Chance.oneOf(venues)) : null,
-                (extras && rests && Chance.percent(15)) ? true : null,
+                Chance.percent(40) ? fromNow(Chance.oneOf(List.of(-2000, 5, 300, 3000, 10_000))) : null,
+                Chance.percent(10) ? List.of(Chance.oneOf(venues)) : null,
+                (rests && Chance.percent(15)) ? true : null,
                 null);
     }
 
@@ -119,7 +118,7 @@ final class OrderDraw {
 
     /** The accent is one byte over FIX and two over HTTP, and must be the same letter on both. */
     private String nextId(String trader) {
-        return trader + (options.basicTerms ? "." : ".é") + count.incrementAndGet();
+        return trader + ".é" + count.incrementAndGet();
     }
 
     private void note(String contract, Caller.Answer book) {

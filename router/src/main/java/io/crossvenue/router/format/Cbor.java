@@ -4,11 +4,8 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JavaType;
-import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.MapperConfig;
 import com.fasterxml.jackson.databind.introspect.Annotated;
@@ -17,12 +14,10 @@ import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
 import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.databind.jsontype.TypeResolverBuilder;
 import com.fasterxml.jackson.databind.jsontype.impl.StdTypeResolverBuilder;
-import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.cbor.databind.CBORMapper;
 import io.crossvenue.core.Hundredths;
 import io.crossvenue.core.StoredAs;
-import io.crossvenue.core.correction.CorrectionCursor;
-import io.crossvenue.core.desk.Role;
+import io.crossvenue.router.legacy.format.ChangedTypes;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,9 +38,7 @@ public final class Cbor {
             .annotationIntrospector(new RecordsAsArrays())
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .addModule(new SimpleModule()
-                    .addDeserializer(Role.class, new RoleOrFlag())
-                    .addDeserializer(CorrectionCursor.class, new CursorOrNumber()))
+            .addModule(ChangedTypes.readers())
             .build();
 
     private Cbor() {}
@@ -79,37 +72,6 @@ public final class Cbor {
             return value;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
-        }
-    }
-
-    /** Releases up to 0.4.0 stored whether a trader is an operator, in the place of the role. */
-    private static final class RoleOrFlag extends JsonDeserializer<Role> {
-        @Override
-        public Role deserialize(JsonParser in, DeserializationContext context) throws IOException {
-            if (in.currentToken().isBoolean()) {
-                return in.getBooleanValue() ? Role.OPERATOR : Role.TRADER;
-            }
-            String name = in.getText();
-            return Stream.of(Role.values())
-                    .filter(role -> role.name().equals(name))
-                    .findAny()
-                    .orElseThrow(() -> new IOException("a role is unknown"));
-        }
-    }
-
-    /** Releases up to 0.4.0 stored a cursor of corrections as a number, with 0 for the start. */
-    private static final class CursorOrNumber extends JsonDeserializer<CorrectionCursor> {
-        @Override
-        public CorrectionCursor deserialize(JsonParser in, DeserializationContext context) throws IOException {
-            if (in.currentToken().isNumeric()) {
-                long number = in.getLongValue();
-                return number == 0 ? CorrectionCursor.START : new CorrectionCursor(Long.toString(number));
-            }
-            String[] components = context.readValue(in, String[].class);
-            if (components.length != 1) {
-                throw new IOException("a cursor is malformed");
-            }
-            return new CorrectionCursor(components[0]);
         }
     }
 

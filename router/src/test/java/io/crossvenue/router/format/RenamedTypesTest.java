@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.OrderEdit;
-import io.crossvenue.core.ledger.TombstoneReplay;
+import io.crossvenue.core.ledger.TombstoneCommand;
 import io.crossvenue.router.call.Call;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class RenamedTypesTest {
     @Test
     void aRenamedTypeKeepsItsTag() {
-        assertTagged(Command.class, TombstoneReplay.SetTombstone.class, "FenceOrder");
+        assertTagged(Command.class, TombstoneCommand.SetTombstone.class, "FenceOrder");
         assertTagged(Command.class, OrderEdit.RaiseChildCap.class, "Spare");
         assertTagged(Call.class, Call.SettleByHand.class, "Settle");
     }

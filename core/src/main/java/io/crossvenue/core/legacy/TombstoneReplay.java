@@ -1,6 +1,5 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.legacy;
 
-import io.crossvenue.core.StoredAs;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import java.util.Iterator;
@@ -25,43 +24,21 @@ public final class TombstoneReplay {
     /** A refused request's ClOrdID, and the order that it was for. */
     public record RefusedName(OrderKey key, OrderRef order) {}
 
-    /** The commands that only those releases' logs hold. */
-    public sealed interface Logged extends Command {}
-
-    /** Sets a tombstone, and drops those that have lapsed. */
-    @StoredAs("FenceOrder")
-    public record SetTombstone(Tombstone tombstone) implements Logged {
-        @Override
-        public boolean applyTo(Ledger ledger, long atMicros) {
-            ledger.advanceClock(ledger.tombstoneReplay().dropLapsed(atMicros));
-            ledger.tombstoneReplay().add(tombstone);
-            return true;
-        }
-    }
-
-    /** It changes nothing. */
-    public record SaveRefusedNames(List<RefusedName> names) implements Logged {
-        @Override
-        public boolean applyTo(Ledger ledger, long atMicros) {
-            return true;
-        }
-    }
-
-    TombstoneReplay(List<Tombstone> stored) {
+    public TombstoneReplay(List<Tombstone> stored) {
         stored.forEach(this::add);
     }
 
-    List<Tombstone> all() {
+    public List<Tombstone> all() {
         return List.copyOf(tombstones.values());
     }
 
     /** The log has passed the last entry of those releases. */
-    void end() {
+    public void end() {
         tombstones.clear();
     }
 
     /** Returns the time that the log's clock then reached, or 0. */
-    private long dropLapsed(long atMicros) {
+    public long dropLapsed(long atMicros) {
         long clockMicros = 0;
         for (Iterator<Tombstone> oldest = tombstones.values().iterator(); oldest.hasNext(); oldest.remove()) {
             long staleAtMicros = oldest.next().staleAtMicros();
@@ -73,7 +50,7 @@ public final class TombstoneReplay {
         return clockMicros;
     }
 
-    private void add(Tombstone tombstone) {
+    public void add(Tombstone tombstone) {
         tombstones.merge(
                 tombstone.key(), tombstone, (old, next) -> old.staleAtMicros() < next.staleAtMicros() ? next : old);
     }

@@ -1,5 +1,8 @@
-package io.crossvenue.core.correction;
+package io.crossvenue.core.legacy;
 
+import io.crossvenue.core.correction.ChildReport;
+import io.crossvenue.core.correction.ChildTrades;
+import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Correction.Kind;
@@ -15,19 +18,23 @@ import org.jspecify.annotations.Nullable;
  * the order of reports, and must never change, since that release's log entries replay through it. So do later reports
  * about a child whose operator's fills it has corrected, because the words behind those corrections are gone.
  */
-final class MergeBySize {
+public final class MergeBySize {
     private final ChildTrades trades;
     private final TradeDraft draft;
     private final Child child;
 
-    MergeBySize(ChildTrades trades) {
+    private MergeBySize(ChildTrades trades) {
         this.trades = trades;
         draft = trades.draft();
         child = trades.child();
     }
 
     /** Returns the gross size that is then booked. */
-    long merge(ChildReport report) {
+    public static long merge(ChildTrades trades, ChildReport report) {
+        return new MergeBySize(trades).merge(report);
+    }
+
+    private long merge(ChildReport report) {
         long excess = report.filled() - trades.booked();
         List<Execution> executions = report.executions();
         // What was booked stands for the venue's first fills, so the excess comes from its last.

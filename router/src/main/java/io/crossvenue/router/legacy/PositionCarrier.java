@@ -1,4 +1,4 @@
-package io.crossvenue.router.shard.desk;
+package io.crossvenue.router.legacy;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.PositionCommand;

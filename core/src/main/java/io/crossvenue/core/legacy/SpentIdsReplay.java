@@ -1,4 +1,4 @@
-package io.crossvenue.core.ledger;
+package io.crossvenue.core.legacy;
 
 import io.crossvenue.core.order.IdRange;
 import io.crossvenue.core.order.Trimmed;
@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * How releases up to 0.4.0 kept an order's spent ids, so that their logs replay to the same orders. They kept one range for
  * each prefix, which also covered every number that was skipped.
  */
-final class SpentIdsReplay {
+public final class SpentIdsReplay {
     private static final int OVERTAKEN_MAX = 20;
     private static final int RANGES_MAX = 8;
     private static final int COUNTERS_MAX = 100;
@@ -20,15 +20,14 @@ final class SpentIdsReplay {
 
     private SpentIdsReplay() {}
 
-    static Trimmed plusRefused(Trimmed before, String id) {
+    public static Trimmed plusRefused(Trimmed before, String id) {
         return before.idHashes().size() < REFUSED_HASHES_MAX
                 ? before.with(before.ids(), List.of(id))
-                : plusDropped(before, List.of(id), LedgerRules.FROM_0_4);
+                : plusDropped(before, List.of(id), false);
     }
 
-    /** Up to 0.3.0, an id that no range covered was forgotten. */
-    static Trimmed plusDropped(Trimmed before, List<String> ids, LedgerRules rules) {
-        boolean forgets = !rules.atLeast(LedgerRules.FROM_0_4);
+    /** If it {@code forgets}, as releases up to 0.3.0 did, an id that no range covers is not kept. */
+    public static Trimmed plusDropped(Trimmed before, List<String> ids, boolean forgets) {
         List<IdRange> ranges = before.ids();
         List<String> uncovered = new ArrayList<>();
         for (String id : ids) {
