@@ -68,7 +68,8 @@ class LauncherTest {
     }
 
     private void program(String name, String script) throws IOException {
-        assertThat(write("bin/" + name, "#!/bin/sh\n" + script).toFile().setExecutable(true)).isTrue();
+        assertThat(write("bin/" + name, "#!/bin/sh\n" + script).toFile().setExecutable(true))
+                .isTrue();
     }
 
     private Path write(String name, String text) throws IOException {

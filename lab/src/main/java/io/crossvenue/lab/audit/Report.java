@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  *       {@code fix}; for bursts' orders; for contracts that had no burst.
  *   <li>{@code series}: {@code timeToDone} for each ten seconds.
  *   <li>{@code routers}, {@code elections}: From {@code run}: each router's mean {@code cpuCores} and its
- *       {@code peakMemoryMb} (sampled every two minutes and at the end, on Linux), and how far the shards' terms rose.
+ *       {@code peakMemoryMb} (sampled every two minutes and at the end, on Linux), and how many times a shard chose a leader.
  *   <li>{@code cpu}: From {@code run}, over the timed part. {@code microsPerParent} has the CPU time of all processes
  *       of each role: {@code router}, {@code venue} and {@code load}. {@code processes} has each one's mean
  *       {@code cores} and, on Linux, the same for its {@code threads}, by name.

@@ -2,12 +2,14 @@ package io.crossvenue.lab.cluster;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What the processes cost in the timed part of a run, and how many elections the routers held. */
 final class Usage {
@@ -50,16 +52,26 @@ final class Usage {
     }
 
     /** More keys for the report. Call it while the routers still run. */
-    synchronized Map<String, Object> figures() {
+    synchronized Map<String, Object> figures() throws IOException {
         sampleMemory();
         List<Router> routers = new ArrayList<>();
         for (int id = 0; id < peakKb.length; id++) {
             routers.add(new Router(id, cpu.cores(id), peakKb[id] / 1024));
         }
-        long elections = terms().entrySet().stream()
-                .mapToLong(last -> last.getValue() - firstTerms.getOrDefault(last.getKey(), last.getValue()))
-                .sum();
-        return Map.of("elections", elections, "routers", routers);
+        return Map.of("elections", elections(), "routers", routers);
+    }
+
+    private int elections() throws IOException {
+        ElectionCount count = new ElectionCount(firstTerms);
+        terms().forEach(count::led); // CROSSVENUE_LOG may have kept the elections out of the logs.
+        for (int id = 0; id < peakKb.length; id++) {
+            // A killed router may have left half a character, which this encoding never refuses.
+            try (Stream<String> lines =
+                    Files.lines(cluster.folder().log(cluster.router(id).name()), StandardCharsets.ISO_8859_1)) {
+                lines.forEach(count::read);
+            }
+        }
+        return count.total();
     }
 
     private Map<Integer, Long> terms() {
