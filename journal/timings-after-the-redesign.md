@@ -1,6 +1,6 @@
 # Timings after the redesign
 
-The question was whether the redesign, at `8c2546cf`, meets its targets for routing (issue 41) and for rate (issue 42). It misses every one that was timed here except two on `desk-peak`: the p99.9 and the time to a venue.
+The question was whether the redesign, at `8c2546cf`, meets its targets for routing and for rate. It misses every one that was timed here except two on `desk-peak`: the p99.9 and the time to a venue.
 `desk-peak` is quicker than 0.4.0 and fills less. `standing-book` collapsed in one run of two, and `big-night` still refuses thousands of orders.
 
 ## Method
@@ -59,11 +59,11 @@ The audits found one violation: a `late-final` in 0.4.0's `standing-book` with s
 | 42 | `desk-peak`: 0.65 times 0.4.0's router cores | 3.31 against 3.58, or 0.92 times | Missed |
 | 42 | `desk-peak`: no slower to a venue | 1.9 against 2.2 | Met, but the host's waits could explain the gap |
 
-**The price was not kept in these runs.** Issue 41 allows 1% of surplus and one point of `fillShare`, and judges them on paired simulated seeds, which these are not.
+**The price was not kept in these runs.** The target for price allows 1% of surplus and one point of `fillShare`, and judges them on paired simulated seeds, which these are not.
 On `desk-peak`, every pair lost 1.6 to 1.8 points of `fillShare` and 1.4 to 2.3% of surplus, while `orderFillShare` rose by 0.1 to 0.7 points.
 The `standing-book` run that did not collapse lost 1.1 points and 4.2%. On `big-night`, all three figures rose in both pairs.
 
 The `standing-book` run that collapsed also had an election, though the scenario kills no router. Neither that nor the loss of price was traced.
 
-These targets were not timed here: issue 41's `failover`, `hot-contract`, `price-run`, `sick-venue` and the comparison with 0.3.0's fills, and all of issue 42's but those on `desk-peak`.
+These targets were not timed here: `failover`, `hot-contract`, `price-run`, `sick-venue` and the comparison with 0.3.0's fills, and all the targets for rate but those on `desk-peak`.
 The CPU figures above are at low rates, and do not compare with the target of 270 µs at 15,000 parents a second.

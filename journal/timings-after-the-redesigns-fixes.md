@@ -1,6 +1,6 @@
 # Timings after the redesign's fixes
 
-The question was whether `f273b42c` meets the targets for routing (issue 41) and for rate (issue 42) that [the redesign first missed](timings-after-the-redesign.md). It still misses every p99 target that was timed, though each p99 is far below 0.4.0's.
+The question was whether `f273b42c` meets the targets for routing and for rate that [the redesign first missed](timings-after-the-redesign.md). It still misses every p99 target that was timed, though each p99 is far below 0.4.0's.
 The median p99 to done fell from 175 to 84 ms on `desk-peak`, and from 1,599 to 176 on `standing-book`. `big-night` refused 3 orders in three runs, where 0.4.0 refused 26,588, but its p99 is 1,569 ms.
 `standing-book` earns about 3% less surplus than 0.4.0 and uses more CPU.
 
@@ -62,7 +62,7 @@ All nine runs of `f273b42c` passed their audits. 0.4.0's `standing-book` had one
 | 42 | `desk-peak`: 0.65 times 0.4.0's router cores | 3.17 against 3.71, or 0.85 times | Missed |
 | 42 | `desk-peak`: no slower to a venue | 1.7 against 2.4 | Met in every pair |
 
-Issue 41 lets surplus fall by 1%, `fillShare` by a point and `orderFillShare` by 0.3. It judges them on [paired simulated seeds](price-against-0.4.0.md), which these are not.
+The target for price lets surplus fall by 1%, `fillShare` by a point and `orderFillShare` by 0.3. It judges them on [paired simulated seeds](price-against-0.4.0.md), which these are not.
 These are the mean changes from 0.4.0 over the three real pairs. **`standing-book` lost more surplus than that in every pair**, which the simulated pairs do not show. The loss was not traced.
 
 | Scenario | Surplus, % (range) | `fillShare`, points | `orderFillShare`, points |
@@ -71,7 +71,7 @@ These are the mean changes from 0.4.0 over the three real pairs. **`standing-boo
 | `standing-book` | -3.1 (-3.9 to -2.6) | -0.3 | +1.1 |
 | `big-night` | +6.2 (+4.2 to +7.4) | +7.9 | +9.6 |
 
-These targets were not timed here: issue 41's `failover`, `hot-contract`, `price-run`, `sick-venue` and the comparison with 0.3.0's fills, and all of issue 42's but those on `desk-peak`.
+These targets were not timed here: `failover`, `hot-contract`, `price-run`, `sick-venue` and the comparison with 0.3.0's fills, and all the targets for rate but those on `desk-peak`.
 
 ## Where to look next
 

@@ -14,7 +14,7 @@ Release 0.3.0 did neither. Its manual allowed the reuse, and gave a refused ClOr
 | A refused ClOrdID never serves | A cancel right behind its replacement would be refused, with no fault at all. |
 | It serves only its own session, until that engine has read the refusal | Chosen. FIX 4.4 has a sender name its last request that it has not seen refused, so this is as long as a right engine needs it. |
 
-An earlier round had turned that rule down, for the sake of an engine that fails over before it reads the refusal. But a checkpoint never passes a request whose answer is unread.
+We had once turned that rule down, for the sake of an engine that fails over before it reads the refusal. But a checkpoint never passes a request whose answer is unread.
 So such an engine replays the request, or resends it after a reset, and the name serves again in the new session.
 
 **Fix.** `OrderNames` drops the name once the TestRequest behind the refusal is answered. Shard 0 still keeps refused names, but only so that a request gets reason 0 and not "unknown order". They never lead to an order.
