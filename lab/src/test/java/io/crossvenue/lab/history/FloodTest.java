@@ -47,6 +47,23 @@ class FloodTest {
     }
 
     @Test
+    void whatTradersSavedUpWhileAllRoutersWereDownIsTakenWholeByASlowLeader() {
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.runFor(2_000);
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+
+        assertThat(refusalsOnASlowPath()).isEmpty();
+    }
+
+    @Test
+    void asManyOrdersOnASlowPathAreAFloodIfThereWasNoOutage() {
+        routers.runFor(10_000);
+
+        assertThat(refusalsOnASlowPath()).isNotEmpty().containsOnly(RefusalCode.FLOODED);
+    }
+
+    @Test
     void aFloodsRefusalsAreFinalOnlyOnceItsClientsKeepRepeating() {
         Terms dated = buy(1).with(OrderOptions.NONE.withEnterByMicros(
                 routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros())) + 600_000_000));
@@ -130,6 +147,22 @@ class FloodTest {
         routers.runFor(60_000);
         assertThat(routers.ask(front -> front.submit(key("doubted"), buy(1))).changed())
                 .isTrue();
+    }
+
+    /** One front is sent 700 orders a second for 4 s, while each commit takes over 300 ms. */
+    private List<RefusalCode> refusalsOnASlowPath() {
+        routers.nodes.forEach(node -> node.host.machine().disk().setSyncDelay(Routers.exactly(350)));
+        List<CompletableFuture<Front.Accepted>> answers = new ArrayList<>();
+        for (int order = 0; order < 2_800; order++) {
+            String id = "saved" + order;
+            answers.add(routers.nodes.get(0).send(front -> front.submit(key(id), buy(1))));
+            routers.runFor(order % 7 == 0 ? 10 : 0);
+        }
+        routers.await(() -> answers.stream().allMatch(CompletableFuture::isDone));
+        return answers.stream()
+                .filter(CompletableFuture::isCompletedExceptionally)
+                .map(answer -> routers.refused(answer).code())
+                .toList();
     }
 
     /** Sends these orders, by their ids, after so many others that they are refused. */

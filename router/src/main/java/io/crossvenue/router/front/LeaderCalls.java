@@ -179,6 +179,7 @@ final class LeaderCalls {
     }
 
     void leaderChanged() {
+        throttle.leaderChanged(links.leader() != null, loop.nowNs());
         if (links.leader() == null) {
             expectElection();
             return;

@@ -5,7 +5,7 @@ import io.crossvenue.router.RecentShares;
 
 /**
  * How many new orders one front may have with an overloaded shard. The rest are refused at the front, so that the leader's
- * thread is not spent on saying no. It limits nothing until the leader sheds an order, or every answer has been slow for seconds.
+ * thread is not spent on saying no. It limits nothing until the leader sheds an order, or {@link JamDetector} finds a jam.
  *
  * <p>In a flood the window follows the delay of the answers. That keeps the whole path just short of full, wherever its
  * narrowest place is, so the orders that are taken end promptly and refusals stay quick.
@@ -25,22 +25,14 @@ final class Throttle {
     /** Nor does delay keep one front from passing this many orders to all shards together. A cold cluster is slow at any rate. */
     static final int LEAST_PER_SEC = 200;
 
+    /** That rate holds the window open for no more than this long's orders, since a longer wait would leave them in doubt. */
+    private static final long LEAST_RATE_WAIT_NS = 1_000 * Time.MILLIS;
+
     /** An answer that took this much longer than the quickest of late has queued somewhere. */
     static final long QUEUEING_NS = 30 * Time.MILLIS;
 
     /** The quickest answer is remembered for one or two of these, so a disk that has slowed down becomes the norm. */
     static final long PERIOD_NS = 5_000 * Time.MILLIS;
-
-    /** The path is jammed if no answer has been quicker than this for {@link #JAM_LASTS_NS}, while orders kept coming fast. */
-    static final long JAMMED_NS = 300 * Time.MILLIS;
-
-    static final long JAM_LASTS_NS = 2_000 * Time.MILLIS;
-
-    /** Orders come fast at this many times the least rate. What a desk has saved up over an outage stays below it. */
-    private static final int FAST = 3;
-
-    /** Answers this slow are close to leaving orders in doubt, so half of that pace is fast, and the least rate widens no window further. */
-    static final long VERY_SLOW_NS = 1_000 * Time.MILLIS;
 
     /** Each answer moves the window by this much, so it levels off where half of them have queued. */
     private static final double STEP = 0.1;
@@ -55,6 +47,7 @@ final class Throttle {
     private static final double WEIGHT = 0.01;
 
     private final double leastPerNs;
+    private final JamDetector jam;
     private RecentShares shares;
     private double refusedShare;
     private long periodBeganNs;
@@ -62,19 +55,21 @@ final class Throttle {
     private long quickestBeforeNs = LeaderCalls.PATIENCE_NS;
     private double window;
     private long refusedAtNs;
-    private boolean slow;
-    private long slowSinceNs;
-    private long offeredWhileSlow;
 
     Throttle(long nowNs, int shards) {
         leastPerNs = LEAST_PER_SEC / 1e9 / shards;
+        jam = new JamDetector(nowNs, shards);
         refusedAtNs = nowNs - CALM_NS;
         periodBeganNs = nowNs;
         shares = new RecentShares(nowNs);
     }
 
+    void leaderChanged(boolean found, long nowNs) {
+        jam.leaderChanged(found, nowNs);
+    }
+
     boolean admits(String trader, int unanswered, long nowNs) {
-        offeredWhileSlow++;
+        jam.offered(nowNs);
         if (calm(nowNs)) {
             return true;
         }
@@ -99,7 +94,7 @@ final class Throttle {
 
     /** Orders can also queue where the leader does not see them: in its sockets, for the log, or for this thread. */
     void taken(long tookNs, int unanswered, long nowNs) {
-        if (jammed(tookNs, nowNs) && calm(nowNs)) {
+        if (jam.answered(tookNs, nowNs) && calm(nowNs)) {
             shed(unanswered / 2, nowNs);
         }
         if (nowNs - periodBeganNs >= PERIOD_NS) {
@@ -112,8 +107,9 @@ final class Throttle {
         boolean flooding = refusedShare > FLOODING_SHARE;
         if (queued <= 1) {
             window += flooding ? STEP : STEPS_MAX * STEP;
-        } else if ((flooding || slow)
-                && window > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) Math.min(tookNs, VERY_SLOW_NS))) {
+        } else if ((flooding || jam.isSlow())
+                && window
+                        > Math.max(WINDOW_MIN_FOR_DELAY, leastPerNs * (double) Math.min(tookNs, LEAST_RATE_WAIT_NS))) {
             window -= Math.min(queued, STEPS_MAX) * STEP;
         } else {
             window += STEP;
@@ -122,20 +118,9 @@ final class Throttle {
 
     /** A submit has ended without making an order. A repeat or a refusal can pass the queue, so only a slow one shows the delay. */
     void madeNoOrder(long tookNs, int unanswered, long nowNs) {
-        if (tookNs >= JAMMED_NS) {
+        if (tookNs >= JamDetector.SLOW_NS) {
             taken(tookNs, unanswered, nowNs);
         }
-    }
-
-    private boolean jammed(long tookNs, long nowNs) {
-        if (!slow) {
-            slowSinceNs = nowNs;
-            offeredWhileSlow = 0;
-        }
-        slow = tookNs >= JAMMED_NS;
-        long lastedNs = nowNs - slowSinceNs;
-        double fast = tookNs >= VERY_SLOW_NS ? FAST / 2.0 : FAST;
-        return slow && lastedNs >= JAM_LASTS_NS && (double) offeredWhileSlow >= fast * leastPerNs * (double) lastedNs;
     }
 
     boolean calm(long nowNs) {

@@ -44,8 +44,11 @@ public final class OrderQueue<T> {
     /** As many may wait as were let in during the last period of this length. */
     static final long PERIOD_NS = 500 * Time.MILLIS;
 
-    /** A long queue that has not cleared in this time is a flood, however slowly it grew. */
+    /** A long queue that has not cleared in this time is a flood, however slowly it grew, unless it is draining. */
     static final long BACKLOG_MAX_NS = 10_000 * Time.MILLIS;
+
+    /** A queue that is draining gets this much longer, again and again, while it loses a tenth of its length each time. */
+    private static final long DRAINING_NS = 2_000 * Time.MILLIS;
 
     /** A flood's queue is short at first, since most of it waits for clients' connections. A longer wait makes them open more. */
     private static final int SEEN_OF_BURST = 3;
@@ -77,6 +80,8 @@ public final class OrderQueue<T> {
     private int sliceLeft = SLICE;
     private long floodUntilNs;
     private long backlogBeganNs;
+    private long backlogMayLastNs = BACKLOG_MAX_NS;
+    private int drainingFrom;
     private long countBeganNs;
     private long offeredBeforeCount;
     private long periodBeganNs;
@@ -135,6 +140,8 @@ public final class OrderQueue<T> {
             lead = 0;
             rushContract = rushing.size() == 0 ? "" : rushContract;
             backlogBeganNs = nowNs;
+            backlogMayLastNs = BACKLOG_MAX_NS;
+            drainingFrom = 0;
             countBeganNs = nowNs;
             offeredBeforeCount = offered - waiting.size();
         } else if (backlogIsFlood(nowNs)) {
@@ -203,7 +210,19 @@ public final class OrderQueue<T> {
         long atUsualPace = limits.usualPerSec() * ((nowNs - countBeganNs) / Time.MILLIS) / 1_000;
         boolean tooFast = offered - offeredBeforeCount >= atOnce + atUsualPace;
         return (tooFast && size() >= Math.max(limits.burst() / SEEN_OF_BURST, borne))
-                || (size() >= atOnce && nowNs - backlogBeganNs > BACKLOG_MAX_NS);
+                || (backlogIsStuck(nowNs) && size() >= atOnce);
+    }
+
+    /** The first look compares the queue with its greatest length, and each later one with its length at the last. */
+    private boolean backlogIsStuck(long nowNs) {
+        long lastedNs = nowNs - backlogBeganNs;
+        if (lastedNs <= BACKLOG_MAX_NS) {
+            drainingFrom = Math.max(drainingFrom, size());
+        } else if (lastedNs > backlogMayLastNs && size() < drainingFrom - drainingFrom / 10) {
+            drainingFrom = size();
+            backlogMayLastNs = lastedNs + DRAINING_NS;
+        }
+        return lastedNs > backlogMayLastNs;
     }
 
     private void addInFlood(Waiting<T> arrival, long nowNs) {

@@ -184,6 +184,18 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     }
 
     @Test
+    void aBacklogIsBorneForAsLongAsItDrains() {
+        offer(5_000);
+        run(500, 30, 55);
+        assertThat(waiting()).isGreaterThan(LIMITS.burst());
+        assertThat(shed).isEmpty();
+
+        run(140, 30, 60);
+
+        assertThat(waiting()).isLessThanOrEqualTo(LIMITS.inFlood());
+    }
+
+    @Test
     void aFastLeaderBearsAPauseAtItsOwnPace() {
         settleIn();
         run(1_100, 1, 20);
