@@ -25,6 +25,10 @@ When a venue freezes or thaws, replicas notice a moment apart, and for that mome
 So the leader must be outdone for 250 ms if it can trade nowhere, and for 3 s if it still can somewhere. Followers keep
 the same count, so one that wins an election without contact passes the lead on within 50 ms.
 
+The 3 s were too long for a leader that is cut off from one venue. In campaign seed 8803039 it handed over 3.26 s after the cut, and the audit, which
+allows a failover 3 s, found two orders that had passed that venue's price over. A leader that has lost both a venue's feed and its session now
+needs only 1.5 s, so it hands over when the session is given up, 2.5 s after the cut. A broken feed alone still gets 3 s, since a busy router can cause that.
+
 Feeds say nothing of the order ports. A leader that hears feeds and has no session at all for 3 s marks itself as unable
 to trade for a minute. If the fault is its own, the next leader trades. If it is the venues', each replica tries once
 and the lead then stays put.

@@ -41,6 +41,16 @@ class VenueReachTest {
     }
 
     @Test
+    void aLeaderThatIsCutOffFromOneOfTwoVenuesHandsOverWithinThreeSeconds() {
+        Routers two = Routers.withBirch(1, 1);
+        Routers.Node cut = two.leader();
+        two.world.partition(cut.machine, two.world.machine("alder"));
+        two.runFor(2_900);
+
+        assertThat(two.leader()).isNotSameAs(cut);
+    }
+
+    @Test
     void anOperatorsHandoverPassesOverAReplicaThatIsCutOff() {
         long term = leader.status().term();
         cutOff(routers.others(leader).get(0));

@@ -34,6 +34,9 @@ public final class VenueReach {
     /** A leader that still trades somewhere waits longer, because a handover interrupts that too. */
     private static final int CHECKS_OUTDONE = 60;
 
+    /** A leader that has also lost a silent venue's order session is cut off from it, and each order meanwhile may pay more. */
+    private static final int CHECKS_OUTDONE_CUT_OFF = 30;
+
     private final Loop loop;
     private final Membership membership;
     private final List<Heard> feeds;
@@ -114,9 +117,16 @@ public final class VenueReach {
         boolean outdone = others.values().stream().anyMatch(other -> other.fitness() > own.fitness());
         // The count falls no faster than it rose, or a feed that flickers would keep undoing it.
         checksOutdone = outdone ? Math.min(checksOutdone + 1, CHECKS_OUTDONE) : Math.max(checksOutdone - 1, 0);
-        if (outdone && checksOutdone >= (own.canTrade() ? CHECKS_OUTDONE : CHECKS_OUTDONE_UNABLE_TO_TRADE)) {
+        if (outdone && checksOutdone >= checksBeforeHandover(logons)) {
             listener.outdone();
         }
+    }
+
+    private int checksBeforeHandover(Logons logons) {
+        if (!own.canTrade()) {
+            return CHECKS_OUTDONE_UNABLE_TO_TRADE;
+        }
+        return own.venues().containsAll(logons.off()) ? CHECKS_OUTDONE : CHECKS_OUTDONE_CUT_OFF;
     }
 
     /** One feed, and for how long it has been silent. */
