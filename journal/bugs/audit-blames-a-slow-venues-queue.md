@@ -1,6 +1,6 @@
-# The audit blames the router for a slow venue's queue
+# The audit blamed the router for a slow venue's queue
 
-**Open, in the audit.** At `7475fcc3`, this run fails with `late-final`, although the router ended the order as soon as it could:
+**Fixed, in the audit.** At `7475fcc3`, this run failed with `late-final`, although the router ended the order as soon as it could:
 
 ```
 ./crossvenue sim scenarios/sick-venue.yaml --seed 7731914 \
@@ -17,10 +17,14 @@
 | 31.983 | The router sends a query, which birch answers at 35.501. |
 | 33.556 | The confirmation arrives, after 2.61 s on its way. The trader hears of the end within a millisecond. |
 
-**Cause.** `EndCheck.withoutVenuesDelays` excuses one stated round trip after a child's end, here 1.8 s, and none of the time that a cancel spends inside the venue. That leaves 3,068 ms against a bound of 3,000.
+**Cause.** `EndCheck.withoutVenuesDelays` excused one stated round trip after a child's end, here 1.8 s, and none of the time that a cancel spends inside the venue. That left 3,068 ms against a bound of 3,000.
 Birch keeps its messages in order, so each waits for the slowest one before it. Its delays under load are therefore well above its stated 99th percentile.
 
-**Recipe.** There is no test. Give the audit the records of one `gtd` order with the times above, on a venue whose `roundTripMicros` is 1,800,000.
+**Fix.** The audit excuses the time from a venue's reading a cancel until its engine takes it, as its specification already said. Both times are in the venue's record.
+That time counts only while the child is live, so a router gains nothing by cancelling a child that has ended. A cancel that never reached the engine excuses nothing.
+The seed's records pass the new audit, and the same records still fail the old one.
 
-**Proposed fix, not built.** Excuse the time from a venue's reading a cancel until it acts on it, as is already done for a new child. Both times are in its record.
-A router that sends its cancel late, or is slow to act on the confirmation, must still be flagged. The audit has not been changed.
+**Not excused.** The confirmation's way back still counts as one stated round trip, since no venue records it.
+
+**Tests.** `EndCheckTest` has the order above, and a cancel that was held together with its repeat. Both failed before the fix.
+Four cases on the same venue must still be flagged: a late cancel, a late end after the confirmation, a needless second cancel, and a lost cancel that was repeated late.

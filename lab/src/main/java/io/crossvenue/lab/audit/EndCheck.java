@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Checks that each order ends, and soon after it was due to. Time does not count against it while its shard or one of its
- * venues was down, or while a venue kept back a child or a word about one.
+ * venues was down, or while a venue kept back a child, its cancel or a word about it.
  */
 final class EndCheck {
     private static final long IOC_WORKS_MICROS = 5_000_000;
@@ -93,6 +93,7 @@ final class EndCheck {
         for (Child child : parent.children) {
             long answerMicros = run.venue(child.order.venue).answerMicros();
             explained.add(child.order.t, child.arrivedAt() + answerMicros);
+            addHeldCancels(parent, child, explained);
             if (child.done != null) {
                 explained.add(child.done.t, child.done.t + answerMicros);
             }
@@ -108,6 +109,21 @@ final class EndCheck {
             left = left.without(run.venue(venue).away).without(run.venue(venue).shortOfQueries);
         }
         return left;
+    }
+
+    /**
+     * Adds the time from the venue's reading each cancel until its engine took it, while the child was live. A cancel that
+     * never reached the engine explains nothing, so each that did is paired with the latest read before it.
+     */
+    private static void addHeldCancels(Parent parent, Child child, Spans explained) {
+        long endedAt = child.done == null ? Spans.FOR_EVER : child.done.t;
+        List<Line> reads = new ArrayList<>(parent.requests(Kind.CANCEL_READ, child.order.id));
+        for (Line taken : parent.requests(Kind.CANCEL, child.order.id)) {
+            int earlier = (int) reads.stream().filter(read -> read.t <= taken.t).count();
+            if (earlier > 0) {
+                explained.add(reads.remove(earlier - 1).t, Math.min(taken.t, endedAt));
+            }
+        }
     }
 
     /**

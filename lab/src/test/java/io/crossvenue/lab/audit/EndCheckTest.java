@@ -65,6 +65,22 @@ class EndCheckTest {
                 named(
                         "though a venue that it never used was away",
                         ends(ioc().simulated().away("birch", 10, 20_000), 20_000)),
+                named("its cancel came late to a slow venue", ends(cancelled(onSlowVenue(), 13_100, 15_400), 15_500)),
+                named(
+                        "long after a slow venue had cancelled its child",
+                        ends(cancelled(onSlowVenue(), 9_900, 12_254), 17_100)),
+                named(
+                        "though a slow venue held a needless second cancel",
+                        ends(
+                                cancelled(onSlowVenue(), 9_900, 12_254)
+                                        .venue(14_000, "birch", "cancelRead", "L-1", "")
+                                        .venue(17_000, "birch", "cancel", "L-1", "'reason':'unknown-order'"),
+                                17_100)),
+                named(
+                        "a cancel that was lost was repeated late",
+                        ends(
+                                cancelled(onSlowVenue().venue(9_900, "birch", "cancelRead", "L-1", ""), 13_100, 15_400),
+                                15_500)),
                 named(
                         "long after one answer was lost",
                         ends(lostOn("birch").simulated().venue(6_000, "birch", "withheld", "L-1", ""), 9_100)));
@@ -101,6 +117,13 @@ class EndCheckTest {
                                                 "'finality':'ordered','expiry':'none','limitPerSec':5")
                                         .venue(6_000, "birch", "query", "list1", ""),
                                 9_000)),
+                named("its venue was slow to act on a cancel", ends(cancelled(onSlowVenue(), 9_900, 12_254), 14_868)),
+                named(
+                        "its venue held a cancel and its repeat",
+                        ends(
+                                cancelled(onSlowVenue().venue(9_900, "birch", "cancelRead", "L-1", ""), 13_100, 15_400)
+                                        .venue(17_000, "birch", "cancel", "L-1", "'reason':'unknown-order'"),
+                                15_500)),
                 named(
                         "an answer was lost",
                         ends(lostOn("birch").simulated().venue(6_000, "birch", "withheld", "L-1", ""), 9_000)),
@@ -131,6 +154,21 @@ class EndCheckTest {
 
     private static RunRecords lostOn(String venue) {
         return ioc().child(22, venue, "L-1", 5).done(23, venue, "L-1", "lost").venue(25, venue, "query", "L-1", "");
+    }
+
+    /** The order expires at 10 s, and rests on a venue whose stated round trip is 1.8 s. */
+    private static RunRecords onSlowVenue() {
+        return order("'timeInForce':'gtd','expireAt':10000000")
+                .simulated()
+                .venue(1, "birch", "state", "", "'finality':'ordered','expiry':'none','roundTripMicros':1800000")
+                .child(22, "birch", "L-1", 5)
+                .venue(23, "birch", "rest", "L-1", "");
+    }
+
+    private static RunRecords cancelled(RunRecords records, long readMs, long takenMs) {
+        return records.venue(readMs, "birch", "cancelRead", "L-1", "")
+                .venue(takenMs, "birch", "cancel", "L-1", "")
+                .done(takenMs, "birch", "L-1", "cancelled");
     }
 
     private static RunRecords rejectedOnElm(boolean forgets, long askedMs) {
