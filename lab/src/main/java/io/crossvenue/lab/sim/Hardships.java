@@ -20,7 +20,8 @@ final class Hardships {
         CANCEL_ON_DISCONNECT(0.04),
         CANCEL_BY_HAND(0.08),
         FRACTIONS(0.2),
-        KALSHI(0.05);
+        KALSHI(0.05),
+        RESTING_CLOSES_AMONG_BUSTS(0.06);
 
         private final double shareOfSeeds;
 
@@ -30,6 +31,10 @@ final class Hardships {
 
         RandomGenerator drawsOf(long seed) {
             return Streams.of(seed, "draw-" + name());
+        }
+
+        boolean isDrawnBy(long seed) {
+            return drawsOf(seed).nextDouble() < shareOfSeeds;
         }
     }
 
@@ -60,7 +65,7 @@ final class Hardships {
     }
 
     static boolean speaksKalshi(long seed) {
-        return Kind.KALSHI.drawsOf(seed).nextDouble() < Kind.KALSHI.shareOfSeeds;
+        return Kind.KALSHI.isDrawnBy(seed);
     }
 
     private void add(Kind kind) {
@@ -73,7 +78,20 @@ final class Hardships {
             case CANCEL_BY_HAND -> cancelByHand();
             case KALSHI -> speakKalshi(anyVenue());
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
+            case RESTING_CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
         }
+    }
+
+    /**
+     * Two traders hold everything, orders rest for seconds, and a bust comes late enough to take away a position that one of
+     * them was closing. {@link TraderHabits} makes most of those orders reduce-only.
+     */
+    private void bustUnderRestingOrders() {
+        sets.add("traders=2");
+        sets.add("orders.gtdLifeMs=[2000, 8000]");
+        sets.add("orders.gtdReach=" + pick("['-0.02', '0.01']", "['-0.04', '-0.01']"));
+        sets.add("faults.bust=" + pick(0.1, 0.25, 0.5));
+        sets.add("faults.lateMs=[1, " + pick(500, 1_500, 3_000) + "]");
     }
 
     private void lagReports(String venue) {

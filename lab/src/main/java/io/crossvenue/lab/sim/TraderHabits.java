@@ -43,6 +43,7 @@ final class TraderHabits implements FrontDialer.Habits {
         CHOSE_VENUES,
         POST_ONLY,
         REDUCE_ONLY,
+        RESTING_CLOSE,
         LATE_REPEAT,
         READ_ELSEWHERE,
         AMENDED,
@@ -67,6 +68,7 @@ final class TraderHabits implements FrontDialer.Habits {
     private final boolean mirrors;
     private final boolean choosy;
     private final boolean closes;
+    private final boolean restsCloses;
     private final List<String> venues;
     private final double amendShare;
     private final double lateRepeatShare;
@@ -87,6 +89,7 @@ final class TraderHabits implements FrontDialer.Habits {
         operator = new HastyOperator(world, loop, cluster, setup);
         choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
         closes = setup.scenario().seed() % 4 == 0;
+        restsCloses = setup.varied() && Hardships.Kind.RESTING_CLOSES_AMONG_BUSTS.isDrawnBy(setup.scenario().seed());
         venues = setup.scenario().venueNames();
     }
 
@@ -162,6 +165,10 @@ final class TraderHabits implements FrontDialer.Habits {
     public OrderOptions options(PlannedOrder order) {
         Terms terms = order.terms();
         OrderOptions options = terms.options();
+        if (restsCloses && !terms.immediate() && order.clientOrderId().hashCode() % 5 != 0) {
+            world.count(Whim.RESTING_CLOSE);
+            options = options.withReduceOnly(true);
+        }
         if (!choosy) {
             return options;
         }
