@@ -55,6 +55,12 @@ public final class Storage {
         return List.copyOf(files.keySet());
     }
 
+    /** In bytes, or 0 if there is no such file. */
+    public long sizeOf(Path file) {
+        Content content = files.get(file);
+        return content == null ? 0 : content.size();
+    }
+
     /** What a small file holds, or nothing if there is none. No process notices the read. */
     public String textOf(Path file) {
         Content content = files.get(file);

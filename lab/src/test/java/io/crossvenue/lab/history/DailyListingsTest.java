@@ -13,7 +13,11 @@ import io.crossvenue.router.Codec;
 import io.crossvenue.router.front.Front;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each day lists new contracts, gives a trader a position in each, and resolves them. The routers must retire them by themselves. */
@@ -69,22 +73,45 @@ public class DailyListingsTest {
                 .isEqualTo(400 * 600_000L);
     }
 
-    /** Plays a year of 3,000 a day, and prints what the three routers hold after each month. */
+    /** Plays a year of 3,000 a day. After each month it prints what the three routers hold, and how long one takes to start. */
     public static void main(String[] args) {
         Calendar calendar = new Calendar(3_000, 30_000);
         for (int day = 1; day <= 365; day++) {
             calendar.pass(day);
             if (day % 30 == 0 || day == 365) {
-                Desk desk = calendar.routers.ask(Front::confirmDesk);
+                Routers routers = calendar.routers;
+                Desk desk = routers.ask(Front::confirmDesk);
                 System.gc();
                 System.out.printf(
-                        "day %d: %d contracts, %d retired, desk %d KB, heap %d MB%n",
+                        "day %d: %d contracts, %d retired, %d revisions, desk %d KB, heap %d MB, files in KB %s, starts in ms %s%n",
                         day,
                         desk.contracts().size(),
                         desk.ends().retired().size(),
+                        desk.revision(),
                         Codec.encode(new Revision(0, 0, "", 0, desk.whole())).length >> 10,
-                        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20);
+                        ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20,
+                        kilobytesByKind(routers.leader()),
+                        Stream.generate(() -> restartMillis(routers)).limit(3).toList());
             }
         }
+    }
+
+    /** Files whose names differ only in their numbers are of one kind. */
+    private static Map<String, Long> kilobytesByKind(Routers.Node node) {
+        return node.machine.disk().files().stream()
+                .collect(Collectors.groupingBy(
+                        file -> file.getFileName().toString().replaceAll("[0-9]+", ""),
+                        TreeMap::new,
+                        Collectors.summingLong(file -> node.machine.disk().sizeOf(file) >> 10)));
+    }
+
+    /** The CPU time until a killed follower is ready again. The other two never restart, so a leak would show in their heap. */
+    private static long restartMillis(Routers routers) {
+        Routers.Node node = routers.follower();
+        node.host.kill();
+        long fromNs = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        node.start();
+        routers.awaitReady();
+        return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - fromNs) / 1_000_000;
     }
 }
