@@ -81,11 +81,11 @@ final class FillExport {
         long fromMicros = query.time("from", Long.MAX_VALUE);
         long toMicros = query.time("to", 0);
         Refusal.require(fromMicros < toMicros, "give both from and to, with from before to");
-        StatementRows rows = new StatementRows(front, fromMicros, toMicros);
-        front.desk()
-                .traders()
-                .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name(), at, PAGE))));
-        return export(CompletableFuture.completedFuture(rows));
+        return export(StatementReader.Span.find(front, fromMicros, toMicros).thenApply(span -> {
+            StatementRows rows = new StatementRows(front, span);
+            front.desk().traders().forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
+            return rows;
+        }));
     }
 
     private CompletableFuture<HttpAnswer> export(CompletableFuture<ExportRows> chosen) {

@@ -1,8 +1,6 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.position.Statement;
-import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,28 +11,24 @@ import java.util.stream.Collectors;
 /** A statement as CSV. It reads one trader at a time: first the stakes, and then the orders whose trades they count. */
 final class StatementRows implements ExportRows {
     private final Front front;
-    private final long fromMicros;
-    private final long toMicros;
+    private final StatementReader.Span span;
 
     /** The traders whose rows have yet to be sent. The last is still being read. */
-    private final Deque<OfTrader> unsent = new ArrayDeque<>();
+    private final Deque<StatementReader> unsent = new ArrayDeque<>();
 
-    private record OfTrader(String name, Statement statement) {}
-
-    StatementRows(Front front, long fromMicros, long toMicros) {
+    StatementRows(Front front, StatementReader.Span span) {
         this.front = front;
-        this.fromMicros = fromMicros;
-        this.toMicros = toMicros;
+        this.span = span;
     }
 
-    /** A page of the trader's orders. A first page that failed may be asked for again. */
-    CompletableFuture<Front.Page> page(String trader, Cursor at, int size) {
-        if (!unsent.isEmpty() && unsent.getLast().name.equals(trader)) {
-            return front.orders(trader, false, at, size);
+    /** The next page of the trader's orders. One that failed may be asked for again. */
+    CompletableFuture<Front.Page> page(String trader) {
+        if (!unsent.isEmpty() && unsent.getLast().trader().equals(trader)) {
+            return unsent.getLast().page();
         }
-        return front.stakes(trader, fromMicros).thenCompose(found -> {
-            unsent.add(new OfTrader(trader, new Statement(fromMicros, toMicros, found)));
-            return page(trader, at, size);
+        return StatementReader.open(front, trader, span).thenCompose(reader -> {
+            unsent.add(reader);
+            return reader.page();
         });
     }
 
@@ -50,7 +44,7 @@ final class StatementRows implements ExportRows {
 
     @Override
     public String add(List<Order> orders) {
-        orders.forEach(unsent.getLast().statement::add);
+        unsent.getLast().add(orders);
         return unsent.size() > 1 ? take() : "";
     }
 
@@ -61,9 +55,9 @@ final class StatementRows implements ExportRows {
 
     /** Names and numbers need no quotes. */
     private String take() {
-        OfTrader trader = unsent.remove();
-        return trader.statement.rows().stream()
-                .map(cells -> trader.name + "," + String.join(",", cells) + "\r\n")
+        StatementReader reader = unsent.remove();
+        return reader.rows().stream()
+                .map(cells -> reader.trader() + "," + String.join(",", cells) + "\r\n")
                 .collect(Collectors.joining());
     }
 }

@@ -1,5 +1,6 @@
 package io.crossvenue.core.correction;
 
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
@@ -72,11 +73,17 @@ public class TradeDraft {
     }
 
     public void add(Fill fill) {
-        fills = TradeList.plus(fills, fill);
+        fills = TradeList.plus(fills, fill.onto(heldOn(fill.venue())));
     }
 
     void add(Correction correction) {
-        corrections = TradeList.plus(corrections, correction);
+        Fill trade = correction.trade();
+        corrections = TradeList.plus(corrections, new Correction(correction.kind(), correction.id(), trade.onto(heldOn(trade.venue()))));
+    }
+
+    /** What the order's trader held on the venue before this command. Null if nothing. */
+    protected @Nullable Basis heldOn(String venue) {
+        return null;
     }
 
     public boolean corrected() {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.format;
 
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Execution;
 import io.crossvenue.core.order.Fill;
@@ -20,6 +21,9 @@ public final class ChildFormat {
     private static final int REDUCING = 8;
     private static final int FINALITY = 16;
     private static final int PAID = 32;
+
+    /** Added to the code of a fill's liquidity if a {@link Basis} follows. */
+    private static final int HELD = 64;
 
     private ChildFormat() {}
 
@@ -148,7 +152,12 @@ public final class ChildFormat {
         }
         out.text(fill.execId()).number(fill.price()).size(fill.size()).signed(fill.feeMicros());
         out.time(fill.atMicros(), parent.createdAtMicros()).number(parent.version() - fill.version());
-        out.time(fill.venueAtMicros(), parent.createdAtMicros()).code(StoredCodes.LIQUIDITY.of(fill.liquidity()));
+        out.time(fill.venueAtMicros(), parent.createdAtMicros());
+        Basis held = fill.heldBefore();
+        out.code(StoredCodes.LIQUIDITY.of(fill.liquidity()) | (held == null ? 0 : HELD));
+        if (held != null) {
+            out.signedSize(held.size()).signed(held.micros());
+        }
     }
 
     static Fill fill(ByteReader in, List<Child> children, long base, long parentVersion) {
@@ -157,17 +166,17 @@ public final class ChildFormat {
         Child child = place == 0 ? null : children.get((int) place - 1);
         String childId = child == null ? in.text() : child.id();
         String venue = child == null ? in.name() : child.venue();
-        return new Fill(
-                childId,
-                in.text(),
-                venue,
-                in.intNumber(),
-                in.size(),
-                in.signed(),
-                in.time(base),
-                parentVersion - in.number(),
-                in.time(base),
-                StoredCodes.LIQUIDITY.read(in));
+        String execId = in.text();
+        int price = in.intNumber();
+        long size = in.size();
+        long feeMicros = in.signed();
+        long atMicros = in.time(base);
+        long version = parentVersion - in.number();
+        long venueAtMicros = in.time(base);
+        int code = in.code();
+        return new Fill(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros,
+                StoredCodes.LIQUIDITY.withCode(code & ~HELD),
+                (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed()));
     }
 
     static void word(ByteWriter out, VenueWord word) {

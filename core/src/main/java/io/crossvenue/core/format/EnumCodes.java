@@ -25,14 +25,17 @@ public final class EnumCodes<E extends Enum<E>> {
         return constant == null ? 0 : byOrdinal[constant.ordinal()];
     }
 
-    /** Reading validates nothing, so a constant that was missing when it was written is missing again. */
-    @SuppressWarnings("NullAway")
     public E read(ByteReader in) {
-        return readOptional(in);
+        return withCode(in.code());
     }
 
     public @Nullable E readOptional(ByteReader in) {
-        int code = in.code();
+        return read(in);
+    }
+
+    /** Reading validates nothing, so a constant that was missing when it was written is missing again. */
+    @SuppressWarnings("NullAway")
+    E withCode(int code) {
         ByteReader.require(code <= byCode.size(), "a code is unknown");
         return code == 0 ? null : byCode.get(code - 1);
     }

@@ -54,8 +54,7 @@ public final class LateNews {
             ledger.requireFresh(new Command.Checked(command.through(), Holding.NONE));
         }
         Order order = archived == null ? ledger.draft(report.order(), atMicros).old : archived;
-        OrderDraft draft = new OrderDraft(
-                Trimming.reinstated(order, command.venue(), report.childId()), atMicros, ledger.version() + 1);
+        OrderDraft draft = new OrderDraft(ledger, Trimming.reinstated(order, command.venue(), report.childId()), atMicros);
         Child child = draft.child(report.childId());
         LateReport late = merge(draft, report, followUps.strays().get(child.id()), command.keepsWords());
         boolean stops = late.filledMore && !draft.old.isFinal() && draft.stop == null;
@@ -79,7 +78,7 @@ public final class LateNews {
 
     /** Whether the report would change the ledger, once that had the order. */
     public static boolean isNews(Ledger ledger, Order archived, Command.Report report) {
-        OrderDraft draft = new OrderDraft(archived, 0, 0);
+        OrderDraft draft = new OrderDraft(archived);
         Stray known = ledger.followUps().strays().get(report.childId());
         LateReport late = merge(draft, report, known, true);
         return draft.learned() || !Objects.equals(late.stray, known);

@@ -416,7 +416,7 @@ public final class Ledger {
         if (order == null) {
             throw new Refusal(Kind.NOT_FOUND, "unknown order");
         }
-        return new OrderDraft(order, atMicros, version + 1);
+        return new OrderDraft(this, order, atMicros);
     }
 
     boolean save(OrderDraft draft) {

@@ -1,5 +1,7 @@
 package io.crossvenue.core.ledger;
 
+import io.crossvenue.core.position.Positions;
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Amendment;
@@ -41,8 +43,22 @@ final class OrderDraft extends TradeDraft {
     Trimmed trimmed;
     ChangeDate amendedAt;
 
-    OrderDraft(Order old, long atMicros, long version) {
+    /** Null in a draft that will not be saved. */
+    private final @Nullable Positions positions;
+
+    /** Of the order's next version in this ledger. */
+    OrderDraft(Ledger ledger, Order old, long atMicros) {
+        this(old, atMicros, ledger.version() + 1, ledger.positions());
+    }
+
+    /** To see what a change would do, without saving it. */
+    OrderDraft(Order old) {
+        this(old, 0, 0, null);
+    }
+
+    private OrderDraft(Order old, long atMicros, long version, @Nullable Positions positions) {
         super(old, atMicros, version);
+        this.positions = positions;
         terms = old.terms();
         amendments = old.amendments();
         amending = old.amending();
@@ -55,6 +71,11 @@ final class OrderDraft extends TradeDraft {
         timeline = old.timeline();
         trimmed = old.trimmed();
         amendedAt = old.amendedAt();
+    }
+
+    @Override
+    protected @Nullable Basis heldOn(String venue) {
+        return positions == null ? null : positions.of(old.key().trader(), old.key().contract()).basisOn(venue);
     }
 
     void replace(Child child) {

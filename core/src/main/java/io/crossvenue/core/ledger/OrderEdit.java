@@ -80,7 +80,7 @@ public sealed interface OrderEdit extends Command {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
             Order whole = Trimming.reinstated(ledger.draft(order, atMicros).old, venue, childId);
-            return !whole.isFinal() && ledger.save(new OrderDraft(whole, atMicros, ledger.version() + 1));
+            return !whole.isFinal() && ledger.save(new OrderDraft(ledger, whole, atMicros));
         }
     }
 

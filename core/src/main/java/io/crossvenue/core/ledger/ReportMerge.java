@@ -38,7 +38,7 @@ final class ReportMerge {
 
     /** How the report goes against what is known of its child. Empty if it does not. */
     static String contradiction(Order order, Command.Report report) {
-        OrderDraft draft = new OrderDraft(order, 0, 0);
+        OrderDraft draft = new OrderDraft(order);
         ReportMerge merge = new ReportMerge(draft, draft.child(report.childId()), report);
         merge.apply();
         return merge.contradiction();

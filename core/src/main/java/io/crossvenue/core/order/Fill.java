@@ -1,5 +1,6 @@
 package io.crossvenue.core.order;
 
+import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Hundredths;
 import java.util.Objects;
 
@@ -10,6 +11,8 @@ import java.util.Objects;
  * @param atMicros when the leader heard of it
  * @param version the parent's version that first held this fill
  * @param venueAtMicros when it traded, on the venue's clock; 0 if that is not known
+ * @param heldBefore what its trader held on that venue just before this version, which a statement needs. It is null if that
+ *     was nothing, or if an earlier release booked the fill.
  */
 public record Fill(
         String childId,
@@ -21,7 +24,8 @@ public record Fill(
         long atMicros,
         long version,
         long venueAtMicros,
-        LiquidityFlag liquidity)
+        LiquidityFlag liquidity,
+        @Nullable Basis heldBefore)
         implements TradeList.Item {
 
     public Fill {
@@ -38,6 +42,10 @@ public record Fill(
             long atMicros,
             long version) {
         this(childId, execId, venue, price, size, feeMicros, atMicros, version, 0, LiquidityFlag.UNKNOWN);
+    }
+
+    public Fill(String childId, String execId, String venue, int price, long size, long feeMicros, long atMicros, long version, long venueAtMicros, LiquidityFlag liquidity) {
+        this(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, null);
     }
 
     @Override
@@ -67,6 +75,12 @@ public record Fill(
     /** The same trade with other figures. */
     public Fill with(int newPrice, long newSize, long newFeeMicros) {
         return new Fill(
-                childId, execId, venue, newPrice, newSize, newFeeMicros, atMicros, version, venueAtMicros, liquidity);
+                childId, execId, venue, newPrice, newSize, newFeeMicros, atMicros, version, venueAtMicros, liquidity, heldBefore);
+    }
+
+    /** The same trade, as it is booked onto what its trader holds. */
+    public Fill onto(@Nullable Basis held) {
+        return Objects.equals(held, heldBefore) ? this : new Fill(
+                childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, held);
     }
 }

@@ -9,7 +9,7 @@ import java.util.List;
  * @param supersedes see {@link Order#supersedes}
  * @param keys its own first
  * @param netYesChange what it adds to the holding, beyond what the version that it supersedes did
- * @param lastTradeMicros of its fills and corrections, or {@link #NO_TRADE}
+ * @param lastTradeMicros the latest time at which one of its fills or corrections traded or was booked, or {@link #NO_TRADE}
  * @param traits see {@link OrderTraits}
  */
 @SuppressWarnings("ArrayRecordComponent") // The bytes are shared on purpose.
@@ -49,11 +49,16 @@ public record PackedOrder(
     private static long lastTradeMicros(Order order) {
         long last = NO_TRADE;
         for (int i = 0; i < order.fills().size(); i++) {
-            last = Math.max(last, order.fills().get(i).tradedAtMicros());
+            last = Math.max(last, lastMicros(order.fills().get(i)));
         }
         for (int i = 0; i < order.corrections().size(); i++) {
-            last = Math.max(last, order.corrections().get(i).trade().tradedAtMicros());
+            last = Math.max(last, lastMicros(order.corrections().get(i).trade()));
         }
         return last;
+    }
+
+    /** An export selects by the venue's time, and a statement by ours. */
+    private static long lastMicros(Fill trade) {
+        return Math.max(trade.tradedAtMicros(), trade.atMicros());
     }
 }

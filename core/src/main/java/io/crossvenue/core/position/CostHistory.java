@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import java.util.Comparator;
@@ -9,7 +10,7 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a stake had cost at earlier times. A moving average cannot be run backwards, so this books the kept trades again.
+ * What a stake had cost at earlier times, where no trade recorded it. A moving average cannot be run backwards, so this books the kept trades again.
  * For size that is older than those, it looks for the first costs that lead to the present one.
  */
 final class CostHistory {
@@ -22,8 +23,14 @@ final class CostHistory {
     /** It is below the least if no first cost fits. */
     private final long mostMicros;
 
-    /** A trade, or a correction if it says what the trade was before. */
-    record Entry(long atMicros, long version, @Nullable Booking was, Booking now) {
+    /**
+     * A trade, or a correction if it says what the trade was before.
+     *
+     * @param heldBefore null if it does not say, as an adjustment never does
+     */
+    record Entry(long atMicros, long version, @Nullable Booking was, Booking now, @Nullable Basis heldBefore) {
+        static final Comparator<Entry> IN_TIME = Comparator.comparingLong(Entry::atMicros).thenComparingLong(Entry::version);
+
         long size() {
             return now.size() - (was == null ? 0 : was.size());
         }
@@ -39,7 +46,7 @@ final class CostHistory {
                 && all.stream().mapToLong(Entry::cashMicros).sum() == stake.cashMicros();
         entries = all.stream()
                 .filter(entry -> whole || entry.atMicros >= keptSinceMicros)
-                .sorted(Comparator.comparingLong(Entry::atMicros).thenComparingLong(Entry::version))
+                .sorted(Entry.IN_TIME)
                 .toList();
         firstSize = stake.cost().size() - sizeOf(entries);
         Cost dearest = before(Long.MAX_VALUE, Sizes.valueMicros(Dollars.ONE, Math.abs(firstSize)));

@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
@@ -15,8 +16,12 @@ final class StatementLine {
     private final VenueStake stake;
     private final long keptSinceMicros;
 
-    /** Null if the costs cannot be known. */
+    /** Null unless it keeps all trades, to book them again. */
     private @Nullable List<CostHistory.Entry> entries;
+
+    // The first that was booked since each end of the span. What was held before it is what was held at that time.
+    private CostHistory.@Nullable Entry afterOpening;
+    private CostHistory.@Nullable Entry afterClosing;
 
     private long opening;
     private long closing;
@@ -26,12 +31,12 @@ final class StatementLine {
     private long feesMicros;
     private long tradeCashMicros;
 
-    StatementLine(long fromMicros, long toMicros, VenueStake stake, long keptSinceMicros) {
+    StatementLine(long fromMicros, long toMicros, VenueStake stake, long keptSinceMicros, boolean keepsTrades) {
         this.fromMicros = fromMicros;
         this.toMicros = toMicros;
         this.stake = stake;
         this.keptSinceMicros = keptSinceMicros;
-        entries = stake.costed() ? new ArrayList<>() : null;
+        entries = keepsTrades && stake.costed() ? new ArrayList<>() : null;
         opening = stake.cost().size();
         closing = opening;
         for (Adjustment each : stake.adjustments()) {
@@ -39,8 +44,8 @@ final class StatementLine {
             Booking trade = stake.venue().isEmpty() ? new Booking("", -booked.size(), 0, 0) : booked;
             add(
                     each.isUndo()
-                            ? new CostHistory.Entry(each.atMicros(), 0, trade, trade.busted())
-                            : new CostHistory.Entry(each.atMicros(), 0, null, trade));
+                            ? new CostHistory.Entry(each.atMicros(), 0, trade, trade.busted(), null)
+                            : new CostHistory.Entry(each.atMicros(), 0, null, trade, null));
         }
     }
 
@@ -49,8 +54,14 @@ final class StatementLine {
      * a negative one. Returns whether it keeps the entry.
      */
     boolean add(CostHistory.Entry entry) {
-        opening -= entry.atMicros() >= fromMicros ? entry.size() : 0;
-        closing -= entry.atMicros() >= toMicros ? entry.size() : 0;
+        if (entry.atMicros() >= fromMicros) {
+            opening -= entry.size();
+            afterOpening = earlier(afterOpening, entry);
+        }
+        if (entry.atMicros() >= toMicros) {
+            closing -= entry.size();
+            afterClosing = earlier(afterClosing, entry);
+        }
         if (entry.atMicros() >= fromMicros && entry.atMicros() < toMicros) {
             count(entry.now(), 1);
             if (entry.was() == null) {
@@ -69,6 +80,13 @@ final class StatementLine {
         return freed;
     }
 
+    /** Whether it shows a cost that only older trades can tell. */
+    boolean lacksCost() {
+        return stake.costed() && isActive()
+                && (recordedCost(fromMicros, opening, afterOpening).isEmpty()
+                        || recordedCost(toMicros, closing, afterClosing).isEmpty());
+    }
+
     /** Whether anything was held or booked in the span. */
     boolean isActive() {
         return heldAt(fromMicros, opening) != 0
@@ -85,9 +103,13 @@ final class StatementLine {
      * profit realized in the span. The last two are empty if a cost is not known.
      */
     List<String> cells() {
-        CostHistory costs = entries == null ? null : new CostHistory(stake, entries, keptSinceMicros);
-        OptionalLong openingCost = costAt(costs, fromMicros, opening);
-        OptionalLong closingCost = costAt(costs, toMicros, closing);
+        OptionalLong openingCost = recordedCost(fromMicros, opening, afterOpening);
+        OptionalLong closingCost = recordedCost(toMicros, closing, afterClosing);
+        if (entries != null && lacksCost()) {
+            CostHistory costs = new CostHistory(stake, entries, keptSinceMicros);
+            openingCost = openingCost.isPresent() ? openingCost : costs.basisBefore(fromMicros);
+            closingCost = closingCost.isPresent() ? closingCost : costs.basisBefore(toMicros);
+        }
         long cashMicros = tradeCashMicros + payoutsMicros();
         return List.of(
                 stake.contract(),
@@ -113,11 +135,17 @@ final class StatementLine {
         tradeCashMicros += sign * trade.cashMicros();
     }
 
-    private OptionalLong costAt(@Nullable CostHistory costs, long micros, long size) {
+    /** The sizes differ if trades were not booked in the order of their times, and then the record is of another moment. */
+    private OptionalLong recordedCost(long micros, long size, CostHistory.@Nullable Entry next) {
         if (heldAt(micros, size) == 0) {
             return OptionalLong.of(0);
         }
-        return costs == null ? OptionalLong.empty() : costs.basisBefore(micros);
+        Basis held = next == null ? new Basis(stake.cost().size(), stake.cost().basisMicros()) : next.heldBefore();
+        return stake.costed() && held != null && held.size() == size ? OptionalLong.of(held.micros()) : OptionalLong.empty();
+    }
+
+    private static CostHistory.Entry earlier(CostHistory.@Nullable Entry known, CostHistory.Entry entry) {
+        return known != null && CostHistory.Entry.IN_TIME.compare(known, entry) <= 0 ? known : entry;
     }
 
     private long payoutsMicros() {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.order.Order;
@@ -26,6 +27,16 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSize
 
     public long size() {
         return cost.size() + carried;
+    }
+
+    /** Null if it holds nothing there. */
+    public @Nullable Basis basisOn(String venue) {
+        for (Part part : parts) {
+            if (part.venue.equals(venue) && part.cost.size() != 0) {
+                return new Basis(part.cost.size(), part.cost.basisMicros());
+            }
+        }
+        return null;
     }
 
     public long open(Side side) {

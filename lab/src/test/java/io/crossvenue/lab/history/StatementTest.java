@@ -1,12 +1,15 @@
 package io.crossvenue.lab.history;
 
+import java.util.Map;
+import java.util.ArrayList;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.api.http.StatementReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
-import io.crossvenue.core.position.Statement;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
@@ -123,11 +126,73 @@ class StatementTest {
         assertThat(rows(routers, from, cut())).containsExactly("C0,alder,100,2,50,150,0.00,0.00,70.00,0,0.00,");
     }
 
+    /** A new leader's versions begin a new block of the archive's index, as a few thousand orders would. */
+    @Test
+    void theOrdersOfEarlierDaysAreNotRead() {
+        routers.trade("old", 100);
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+        routers.offerAt("0.40");
+        long from = cut();
+        routers.trade("today", 100);
+        long to = cut();
+        routers.trade("tomorrow", 50);
+        List<Order> read = new ArrayList<>();
+
+        assertThat(rows(routers, from, to, read)).containsExactly("C0,alder,100,1,100,0,0.00,0.00,-40.00,200,90.00,0.00");
+        assertThat(read).extracting(order -> order.key().clientOrderId()).containsExactly("today", "tomorrow");
+    }
+
+    @Test
+    void aFillRecordsTheCostThatLaterTradesLeaveNoTraceOf() {
+        adjust("short", -300, 7_000);
+        routers.trade("forgotten", 100);
+        routers.runFor(3 * RETENTION_MILLIS);
+        long from = cut();
+        routers.trade("through-zero", 250);
+        adjust("flat", -50, 5_000);
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+
+        assertThat(rows(routers, from, cut())).containsExactly("C0,alder,-200,2,250,50,0.00,0.00,-100.00,0,0.00,40.00");
+    }
+
+    @Test
+    void anAdjustmentRecordsNoCostSoTheOlderOrdersAreRead() {
+        routers.trade("old", 100);
+        routers.restartKeepingOrdersFor(RETENTION_MILLIS);
+        long from = cut();
+        adjust("out", -150, 7_000);
+        routers.trade("flat", 50);
+
+        assertThat(rows(routers, from, cut())).containsExactly("C0,alder,100,2,50,150,0.00,0.00,80.00,0,0.00,30.00");
+    }
+
+    @Test
+    void aFillThatItsVenueDatesBeforeTheDayIsOnTheDayOfItsBooking() {
+        routers.restartVenueWith(Map.of("clockOffsetMs", -15_000));
+        routers.offerAt("0.50");
+        routers.runFor(2_000);
+        long from = cut();
+        routers.trade("first", 100);
+        routers.trade("second", 100);
+        routers.runFor(2_000);
+
+        assertThat(rows(routers, from, cut())).singleElement().asString().startsWith("C0,alder,0,2,200,");
+    }
+
     static List<String> rows(Routers routers, long fromMicros, long toMicros) {
-        Statement statement =
-                new Statement(fromMicros, toMicros, routers.ask(front -> front.stakes("ann", fromMicros)));
-        routers.allPages((front, at) -> front.orders("ann", false, at, 100)).forEach(statement::add);
-        return statement.rows().stream().map(cells -> String.join(",", cells)).toList();
+        return rows(routers, fromMicros, toMicros, new ArrayList<>());
+    }
+
+    private static List<String> rows(Routers routers, long fromMicros, long toMicros, List<Order> read) {
+        StatementReader reader = routers.ask(front -> StatementReader.Span.find(front, fromMicros, toMicros)
+                .thenCompose(span -> StatementReader.open(front, "ann", span)));
+        Front.Page page;
+        do {
+            page = routers.ask(front -> reader.page());
+            reader.add(page.orders());
+            read.addAll(page.orders());
+        } while (page.next() != null);
+        return reader.rows().stream().map(cells -> String.join(",", cells)).toList();
     }
 
     private long cut() {

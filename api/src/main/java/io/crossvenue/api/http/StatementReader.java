@@ -1,0 +1,122 @@
+package io.crossvenue.api.http;
+
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.position.Stakes;
+import io.crossvenue.core.position.Statement;
+import io.crossvenue.router.front.Cursor;
+import io.crossvenue.router.front.Front;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the orders for one trader's statement: the open ones, and then those that have finished since the span's first trade.
+ * It reads the trader's older orders only if the statement needs them to find a cost.
+ *
+ * <p>Call {@link #page} on the front's thread and pass its orders to {@link #add} on any thread, until a page has no successor.
+ */
+public final class StatementReader {
+    private static final int PAGE = 250;
+
+    private final Front front;
+    private final String trader;
+    private final int shards;
+    private Statement statement;
+    private OrdersMet met = new OrdersMet();
+
+    /** Null once the planned lists have been read. */
+    private @Nullable OrderList list;
+
+    /** A list of orders, the place in it of the next page, and the list that follows. */
+    private record OrderList(
+            Function<Cursor, CompletableFuture<Front.Page>> page, Cursor at, @Nullable OrderList then) {}
+
+    /**
+     * The span of a statement, and where its trades begin among the finished orders.
+     *
+     * @param firsts of each shard that has one, an order before which no finished order has a trade that is in the span or later
+     * @param upgraded some orders of an earlier release are kept. That release did not index the times of booking.
+     */
+    public record Span(long fromMicros, long toMicros, List<Order> firsts, boolean upgraded) {
+        public static CompletableFuture<Span> find(Front front, long fromMicros, long toMicros) {
+            return front.allFinishedOrders(0, Cursor.START, 1)
+                    .thenCompose(oldest -> front.allFinishedOrders(fromMicros, Cursor.START, 1)
+                            .thenApply(firsts -> new Span(
+                                    fromMicros,
+                                    toMicros,
+                                    firsts.orders(),
+                                    !oldest.orders().stream().allMatch(Order::inPositions))));
+        }
+    }
+
+    private StatementReader(Front front, String trader, Span span, List<Stakes> stakes) {
+        this.front = front;
+        this.trader = trader;
+        shards = stakes.size();
+        statement = new Statement(span.fromMicros, span.toMicros, stakes);
+        if (span.upgraded) {
+            startOverWithAllOrders();
+        } else if (stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
+            List<Long> after = new ArrayList<>(Collections.nCopies(shards, 0L));
+            span.firsts.forEach(first -> after.set(shardOf(first), first.version() - 1));
+            // An open order that finishes meanwhile is then still ahead, among the finished.
+            list = new OrderList(
+                    at -> front.orders(trader, true, at, PAGE),
+                    Cursor.START,
+                    new OrderList(at -> front.finishedOrders(trader, at, PAGE, false), new Cursor(after), null));
+        }
+    }
+
+    public static CompletableFuture<StatementReader> open(Front front, String trader, Span span) {
+        return front.stakes(trader, span.fromMicros)
+                .thenApply(stakes -> new StatementReader(front, trader, span, stakes));
+    }
+
+    String trader() {
+        return trader;
+    }
+
+    /** The next orders. After a failure it asks for the same ones again. */
+    public CompletableFuture<Front.Page> page() {
+        if (list == null && statement.needsOlderOrders()) {
+            startOverWithAllOrders();
+        }
+        OrderList read = list;
+        if (read == null) {
+            return CompletableFuture.completedFuture(new Front.Page(List.of(), null));
+        }
+        return read.page.apply(read.at).thenApply(page -> {
+            Cursor next = page.next();
+            list = next == null ? read.then : new OrderList(read.page, next, read.then);
+            return new Front.Page(page.orders(), Cursor.START);
+        });
+    }
+
+    public void add(List<Order> orders) {
+        for (Order order : orders) {
+            if (met.add(shardOf(order), order.number())) {
+                statement.add(order);
+            } else {
+                statement.addAgain(order);
+            }
+        }
+    }
+
+    public List<List<String>> rows() {
+        return statement.rows();
+    }
+
+    private void startOverWithAllOrders() {
+        statement = statement.ofAllOrders();
+        met = new OrdersMet();
+        list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
+    }
+
+    private int shardOf(Order order) {
+        return OrderIds.shardOfContract(order.key().contract(), shards);
+    }
+}
