@@ -5,9 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.order.OrderKey;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,17 +23,12 @@ public final class Desk {
     /** Of contracts, of traders, and of adjustments. Input is checked against it, and stored data never. */
     public static final int ROWS_MAX = 200_000;
 
-    /** Stands among the revoked keys for those that an earlier release forgot, and so is copied and merged with them. */
-    private static final String REVOCATION_FORGOTTEN = "??";
-
     private DeskHistory history = DeskHistory.EMPTY;
     private Map<String, VenueTerms> venues = Map.of();
     private ContractTable contracts = ContractTable.EMPTY;
     private ContractEnds ends = ContractEnds.NONE;
     private Adjustments adjustments = Adjustments.NONE;
-    private Map<String, Trader> traders = Map.of();
-    private Map<String, String> tradersByKeyHash = Map.of();
-    private Set<String> revokedKeys = Set.of();
+    private Roster roster = Roster.EMPTY;
     private List<Kill> kills = List.of();
     private Limits limits = Limits.DEFAULT;
 
@@ -76,16 +69,7 @@ public final class Desk {
                 .flatMap(put -> put.lines().stream())
                 .toList());
         if (DeskChanges.each(whole, DeskChange.PutRevokedKeys.class).findAny().isEmpty()) {
-            // Earlier releases kept no list, but their history names most keys.
-            desk.revoke(desk.history().stream()
-                    .map(Revision::change)
-                    .flatMap(change -> Stream.concat(
-                            DeskChanges.keysGiven(change),
-                            DeskChanges.each(change, DeskChange.RevokeKey.class).map(DeskChange.RevokeKey::keyHash)))
-                    .filter(hash -> !hash.isEmpty()));
-            if (desk.history.mayOmitARevokedKey()) {
-                desk.revoke(Stream.of(REVOCATION_FORGOTTEN));
-            }
+            desk.roster = desk.roster.withRevocationsIn(desk.history);
         }
         return desk;
     }
@@ -148,7 +132,7 @@ public final class Desk {
                                 new DeskChange.Retire(List.copyOf(ends.retired())),
                                 new DeskChange.Adjust(List.copyOf(adjustments.all())),
                                 new DeskChange.PutTraders(List.copyOf(traders())),
-                                new DeskChange.PutRevokedKeys(List.copyOf(revokedKeys)),
+                                new DeskChange.PutRevokedKeys(roster.everRevoked()),
                                 new DeskChange.SetLimits("", limits)),
                         kills.stream().map(kill -> new DeskChange.SetKill(kill, true)))
                 .toList());
@@ -157,8 +141,8 @@ public final class Desk {
     /** The desk after one more revision, or a {@link Refusal}. It has no stops. */
     public Desk after(Revision revision) {
         Invariant.check(revision.number() == revision() + 1, "desk revisions out of order");
-        requireStillAt(revision(), revision.parentHash());
-        checkGuards(revision.change());
+        DeskGuards.requireStillAt(history, revision(), revision.parentHash());
+        DeskGuards.check(history, revision.change());
         Desk next = saved().unchecked(revision);
         DeskChanges.each(revision.change(), DeskChange.PutContracts.class)
                 .forEach(put -> next.checkListings(put.contracts()));
@@ -171,29 +155,7 @@ public final class Desk {
 
     private void requireOperatorIn(Desk next) {
         Refusal.require(
-                !hasOperator() || next.hasOperator(), "this would leave no operator with a key; add another first");
-    }
-
-    /** Refuses a change that was worked out from another version of the desk. */
-    public void checkGuards(DeskChange change) {
-        DeskChanges.each(change, DeskChange.IfStillAt.class)
-                .forEach(guard -> requireStillAt(guard.revision(), guard.hash()));
-        DeskChanges.each(change, DeskChange.IfNotEditedSince.class).forEach(guard -> {
-            List<Revision> since = history.since(guard.version());
-            if (since == null
-                    || !since.stream().allMatch(revision -> revision.by().equals(Revision.UPKEEP))) {
-                throw cameSecond();
-            }
-        });
-        DeskChanges.each(change, DeskChange.IfNotSwitchedSince.class).forEach(guard -> {
-            List<Revision> since = history.since(guard.version());
-            if (since == null
-                    || since.stream()
-                            .flatMap(revision -> DeskChanges.each(revision.change(), DeskChange.SetKill.class))
-                            .anyMatch(set -> set.kill().equals(guard.kill()))) {
-                throw new Refusal(Refusal.Kind.CONFLICT, "another change to the switch came first");
-            }
-        });
+                !roster.hasOperator() || next.roster.hasOperator(), "this would leave no operator with a key; add another first");
     }
 
     /** Refuses a change that would bring a revoked key back. Older logs hold such changes, so only a leader asks. */
@@ -201,16 +163,6 @@ public final class Desk {
         Refusal.require(
                 DeskChanges.keysGiven(change).noneMatch(this::revoked),
                 "that key has been revoked, and can never be used again");
-    }
-
-    private void requireStillAt(int revision, long hash) {
-        if (revision != revision() || (hash != 0 && hash != version().hash())) {
-            throw cameSecond();
-        }
-    }
-
-    private static Refusal cameSecond() {
-        return new Refusal(Refusal.Kind.CONFLICT, "another change to the desk came first");
     }
 
     private Desk unchecked(Revision revision) {
@@ -227,9 +179,7 @@ public final class Desk {
         next.contracts = contracts;
         next.ends = ends;
         next.adjustments = adjustments;
-        next.traders = traders;
-        next.tradersByKeyHash = tradersByKeyHash;
-        next.revokedKeys = revokedKeys;
+        next.roster = roster;
         next.kills = kills;
         next.limits = limits;
         return next;
@@ -247,7 +197,7 @@ public final class Desk {
             } else if (rows.what().equals(DeskChange.Abridged.CONTRACTS)) {
                 next.contracts = ContractTable.EMPTY;
             } else if (rows.what().equals(DeskChange.Abridged.TRADERS)) {
-                next.traders = Map.of();
+                next.roster = Roster.EMPTY;
             }
         });
         return next;
@@ -334,31 +284,30 @@ public final class Desk {
     }
 
     public Collection<Trader> traders() {
-        return traders.values();
+        return roster.all();
     }
 
     public @Nullable Trader trader(String name) {
-        return traders.get(name);
+        return roster.named(name);
     }
 
     public @Nullable Trader traderWithKeyHash(String keyHash) {
-        String name = tradersByKeyHash.get(keyHash);
-        return name == null ? null : traders.get(name);
+        return roster.holderOf(keyHash);
     }
 
     /** The hashes of all keys that were once valid and no longer are. */
     public Stream<String> revokedKeys() {
-        return revokedKeys.stream().filter(this::revoked);
+        return roster.everRevoked().stream().filter(this::revoked);
     }
 
     /** An earlier release may have given a revoked key out again, and then it is valid. */
     public boolean revoked(String keyHash) {
-        return revokedKeys.contains(keyHash) && !tradersByKeyHash.containsKey(keyHash);
+        return roster.revoked(keyHash);
     }
 
     /** Whether this may be a key that an earlier release revoked and then forgot. */
     public boolean mayHaveRevoked(String keyHash) {
-        return revokedKeys.contains(REVOCATION_FORGOTTEN) && !tradersByKeyHash.containsKey(keyHash);
+        return roster.mayHaveRevoked(keyHash);
     }
 
     public List<Kill> kills() {
@@ -370,7 +319,7 @@ public final class Desk {
     }
 
     public Limits limitsOf(String trader) {
-        Trader known = traders.get(trader);
+        Trader known = trader(trader);
         return known == null ? limits : known.limits().orElse(limits);
     }
 
@@ -388,12 +337,11 @@ public final class Desk {
         return !kills.isEmpty() && kills.contains(new Kill(Kill.Scope.VENUE, venue));
     }
 
-    /** Only for a desk that nobody has seen yet. The kinds that are missing here change nothing. */
+    /** Only for a desk that nobody has seen yet. */
     private void apply(DeskChange change, long atMicros) {
         if (change instanceof DeskChange.PutVenues put) {
             venues = with(venues, put.venues(), VenueTerms::name);
         } else if (change instanceof DeskChange.PutContracts put) {
-
             contracts = contracts.with(put.contracts());
         } else if (change instanceof DeskChange.Resolve resolve) {
             ends = ends.resolving(resolve.rows(), atMicros);
@@ -410,20 +358,8 @@ public final class Desk {
             ends = ends.forgetting(free.rows());
         } else if (change instanceof DeskChange.Adjust adjust) {
             adjustments = adjustments.with(adjust.rows(), atMicros);
-        } else if (change instanceof DeskChange.PutTraders put) {
-            putTraders(put.traders().stream().map(this::keepingKeys).toList());
-        } else if (change instanceof DeskChange.AddKey add) {
-            setKeys(
-                    add.trader(),
-                    keys -> Stream.concat(keys, Stream.of(add.keyHash())).distinct());
-        } else if (change instanceof DeskChange.RevokeKey revoke) {
-            setKeys(
-                    revoke.trader(),
-                    keys -> keys.filter(key -> !revoke.keyHash().isEmpty() && !key.equals(revoke.keyHash())));
-        } else if (change instanceof DeskChange.PutRevokedKeys put) {
-            revoke(put.keyHashes().stream());
-        } else if (change instanceof DeskChange.SetLimits set) {
-            setLimits(set.trader(), set.limits());
+        } else if (change instanceof DeskChange.SetLimits set && set.trader().isEmpty()) {
+            limits = set.limits();
         } else if (change instanceof DeskChange.SetFee set) {
             changeVenue(set.venue(), venue -> venue.withOnlyFee(set.fee(), set.fromMicros(), atMicros));
         } else if (change instanceof DeskChange.AnnounceFee set) {
@@ -434,6 +370,8 @@ public final class Desk {
             setKill(set.kill(), set.on());
         } else if (change instanceof DeskChange.Together all) {
             all.changes().forEach(part -> apply(part, atMicros));
+        } else {
+            roster = roster.after(change);
         }
     }
 
@@ -456,53 +394,6 @@ public final class Desk {
         }
     }
 
-    private Trader keepingKeys(Trader trader) {
-        Trader old = traders.get(trader.name());
-        return old == null || !trader.keyHashes().isEmpty() ? trader : trader.withKeyHashes(old.keyHashes());
-    }
-
-    private void setKeys(String name, UnaryOperator<Stream<String>> change) {
-        Trader old = known("trader", this::trader, name);
-        putTraders(
-                List.of(old.withKeyHashes(change.apply(old.keyHashes().stream()).toList())));
-    }
-
-    private void setLimits(String name, Limits changed) {
-        if (name.isEmpty()) {
-            limits = changed;
-        } else {
-            Trader old = known("trader", this::trader, name);
-            putTraders(List.of(old.with(changed)));
-        }
-    }
-
-    private void putTraders(List<Trader> changed) {
-        List<String> held = changed.stream()
-                .flatMap(trader -> traders.getOrDefault(trader.name(), trader).keyHashes().stream())
-                .toList();
-        traders = with(traders, changed, Trader::name);
-        tradersByKeyHash = new HashMap<>();
-        for (Trader trader : traders.values()) {
-            for (String hash : trader.keyHashes()) {
-                Refusal.require(
-                        tradersByKeyHash.put(hash, trader.name()) == null,
-                        "a key of " + trader.name() + " is already in use");
-            }
-        }
-        revoke(held.stream());
-    }
-
-    /** Adds those that nobody holds. */
-    private void revoke(Stream<String> keyHashes) {
-        List<String> added =
-                keyHashes.filter(hash -> !tradersByKeyHash.containsKey(hash)).toList();
-        if (!added.isEmpty()) {
-            Set<String> all = new LinkedHashSet<>(revokedKeys);
-            all.addAll(added);
-            revokedKeys = Collections.unmodifiableSet(all);
-        }
-    }
-
     boolean knows(Kill kill) {
         return copy().applyIfPossible(new DeskChange.SetKill(kill, true), 0);
     }
@@ -519,11 +410,6 @@ public final class Desk {
                 .toList();
     }
 
-    private boolean hasOperator() {
-        return traders.values().stream()
-                .anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
-    }
-
     static <T> T known(String what, Function<String, @Nullable T> lookUp, String name) {
         T found = lookUp.apply(name);
         if (found == null) {
@@ -532,7 +418,7 @@ public final class Desk {
         return found;
     }
 
-    private static <T> Map<String, T> with(Map<String, T> old, List<T> changed, Function<T, String> name) {
+    static <T> Map<String, T> with(Map<String, T> old, List<T> changed, Function<T, String> name) {
         Map<String, T> all = new LinkedHashMap<>(old);
         changed.forEach(item -> all.put(name.apply(item), item));
         return Collections.unmodifiableMap(all);

@@ -1,5 +1,6 @@
 package io.crossvenue.router.shard.desk;
 
+import io.crossvenue.core.desk.DeskGuards;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
@@ -118,7 +119,7 @@ public final class DeskKeeper {
 
     /** On shard 0. A ledger stages one change at a time, and two that kept displacing each other would never end. */
     public void stage(long token, int index, DeskChange slice) {
-        own().checkGuards(slice);
+        DeskGuards.check(own().past(), slice);
         if (token != term.leader.ahead().staging().token() && term.nowNs() - stagedAtNs < STAGING_HELD_NS) {
             throw new Refusal(Refusal.Kind.CONFLICT, "another large change to the desk is under way");
         }
