@@ -24,15 +24,24 @@ import org.junit.jupiter.api.Test;
 public class DailyListingsTest {
     private static final int RETENTION_DAYS = 7;
 
+    /** As in an upload. */
+    private static final int STEP_ROWS = 100;
+
     private record Calendar(Routers routers, int perDay, long dayMillis) {
         Calendar(int perDay, long dayMillis) {
             this(Routers.keepingOrdersFor(1, RETENTION_DAYS * dayMillis), perDay, dayMillis);
         }
 
         void pass(int day) {
-            List<String> names = IntStream.range(0, perDay)
-                    .mapToObj(n -> "D%03d-%d".formatted(day, n))
-                    .toList();
+            for (int from = 0; from < perDay; from += STEP_ROWS) {
+                listAndResolve(IntStream.range(from, Math.min(perDay, from + STEP_ROWS))
+                        .mapToObj(n -> "D%03d-%d".formatted(day, n))
+                        .toList());
+            }
+            routers.runFor(dayMillis);
+        }
+
+        private void listAndResolve(List<String> names) {
             change(new DeskChange.PutContracts(names.stream()
                     .map(name -> new Contract(name, "", List.of()))
                     .toList()));
@@ -42,7 +51,6 @@ public class DailyListingsTest {
             change(new DeskChange.Resolve(names.stream()
                     .map(name -> new Payout(name, "", 10_000, false, 0))
                     .toList()));
-            routers.runFor(dayMillis);
         }
 
         private void change(DeskChange change) {
@@ -105,7 +113,7 @@ public class DailyListingsTest {
                         Collectors.summingLong(file -> node.machine.disk().sizeOf(file) >> 10)));
     }
 
-    /** The CPU time until a killed follower is ready again. The other two never restart, so a leak would show in their heap. */
+    /** The CPU time until a killed follower is ready again. The leader never restarts, so a leak would still show in its heap. */
     private static long restartMillis(Routers routers) {
         Routers.Node node = routers.follower();
         node.host.kill();

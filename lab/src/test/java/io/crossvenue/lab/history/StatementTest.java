@@ -130,6 +130,7 @@ class StatementTest {
     @Test
     void theOrdersOfEarlierDaysAreNotRead() {
         routers.trade("old", 100);
+        routers.runFor(5_000);
         routers.restartKeepingOrdersFor(RETENTION_MILLIS);
         routers.offerAt("0.40");
         long from = cut();
@@ -158,6 +159,7 @@ class StatementTest {
     @Test
     void anAdjustmentRecordsNoCostSoTheOlderOrdersAreRead() {
         routers.trade("old", 100);
+        routers.runFor(5_000);
         routers.restartKeepingOrdersFor(RETENTION_MILLIS);
         long from = cut();
         adjust("out", -150, 7_000);
