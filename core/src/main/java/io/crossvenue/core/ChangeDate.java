@@ -19,6 +19,11 @@ public record ChangeDate(long earliestMicros, long latestMicros, long source, lo
         return source != 0 && source == other.source;
     }
 
+    /** A request can make several changes, as an upload does. */
+    public boolean isOfSameRequestAs(ChangeDate other) {
+        return sharesSourceWith(other) && sequence == other.sequence;
+    }
+
     public ChangeDate noEarlierThan(long micros) {
         return new ChangeDate(Math.max(earliestMicros, micros), Math.max(latestMicros, micros), source, sequence);
     }

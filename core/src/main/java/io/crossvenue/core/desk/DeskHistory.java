@@ -10,18 +10,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A desk's revisions, oldest first, within a bound. The newest are whole, so that others can copy them. Older ones keep
- * only the number of their rows, if they have more than a few, and the oldest are dropped. The first revision and those
- * of the first release are never dropped. Immutable.
+ * only the number of their rows, if they have more than a few. Behind the last {@link #LINES_MAX}, only {@link OlderEdits}
+ * stay. The first revision and those of the first release are never dropped. Immutable.
  */
 public final class DeskHistory {
+    /** It has at least the last so many revisions, and the last so many edits by operators. */
     public static final int LINES_MAX = 10_000;
 
     static final DeskHistory EMPTY = new DeskHistory(List.of(), Set.of());
 
-    private static final int WHOLE_LINES = 16;
-
-    /** A desk that is further behind than this is copied whole. */
-    private static final int CATCH_UP_MAX = 64;
+    /** A desk that is further behind than this is copied whole. An upload makes so many in about a second. */
+    private static final int WHOLE_LINES = 64;
 
     private final List<Line> lines;
     private final Set<DeskVersion> repaired;
@@ -86,7 +85,8 @@ public final class DeskHistory {
         }
         int oldest = longer.size() - 1 - LINES_MAX;
         if (oldest >= 0 && !longer.get(oldest).keptForGood()) {
-            longer.remove(oldest);
+            OlderEdits.age(longer, oldest);
+            OlderEdits.limit(longer);
         }
         return DeskChanges.each(revision.change(), DeskChange.Repaired.class)
                         .findAny()
@@ -108,6 +108,14 @@ public final class DeskHistory {
         return lines.subList(countThrough(number), lines.size()).stream()
                 .map(Line::revision)
                 .toList();
+    }
+
+    /** Whether it is sure to tell of everything that operators have done since the revision with this number. */
+    public boolean hasEveryEditAfter(int number) {
+        return lines.stream()
+                .filter(line -> !line.keptForGood())
+                .limit(1)
+                .allMatch(oldest -> oldest.version().revision() <= number + 1);
     }
 
     /** Whether this version is the newest, or one that is known to have led to it. */
@@ -133,7 +141,7 @@ public final class DeskHistory {
 
     /** The revision that an older desk should copy next, or null if it has to copy the whole desk. */
     public @Nullable Revision nextFor(DeskVersion older) {
-        List<Revision> newer = version().revision() - older.revision() > CATCH_UP_MAX ? null : since(older);
+        List<Revision> newer = version().revision() - older.revision() > WHOLE_LINES ? null : since(older);
         return newer == null || newer.stream().anyMatch(each -> DeskChanges.isAbridged(each.change()))
                 ? null
                 : newer.get(0);

@@ -67,7 +67,7 @@ final class KillSweeper {
         if (kills.sliced()) {
             thrown.forEach(kill -> kills = kills.plus(kill, by, ledger.lastNumber()));
             if (ledger.rules().atLeast(LedgerRules.FROM_0_4)) {
-                missed(before, news);
+                missed(before, next, news);
             }
         } else if (!thrown.isEmpty()) {
             stopAll(order -> next.killOf(order.key()) != null, by, atMicros);
@@ -75,8 +75,8 @@ final class KillSweeper {
     }
 
     /** A shard that copies the whole desk also acts on each switch that went on and off again meanwhile. */
-    private void missed(Desk before, List<Revision> news) {
-        if (!news.isEmpty() && news.get(0).number() > before.revision() + 1 && before.revision() > 0) {
+    private void missed(Desk before, Desk next, List<Revision> news) {
+        if (!news.isEmpty() && news.get(0).number() > before.revision() + 1 && before.revision() > 0 && !next.past().hasEveryEditAfter(before.revision())) {
             kills = kills.plus(Kill.DESK, BEYOND_HISTORY, ledger.lastNumber());
         }
         for (Revision revision : news) {

@@ -1,5 +1,6 @@
 package io.crossvenue.core.desk;
 
+import io.crossvenue.core.ChangeDate;
 import static io.crossvenue.core.desk.Desks.FIRST;
 import static io.crossvenue.core.desk.Desks.after;
 import static io.crossvenue.core.desk.Desks.ring;
@@ -149,13 +150,34 @@ class DeskHistoryTest {
     }
 
     @Test
+    void neitherUploadsNorTheRoutersUpkeepPushAnOperatorsEditOut() {
+        Desk desk = after(FIRST, ON);
+        Revision kill = desk.history().get(1);
+        DeskChange step = ring(6, 0);
+        for (int i = 0; i <= DeskHistory.LINES_MAX; i++) {
+            desk = desk.after(Revision.following(desk.version(), 0, "olga", 0, step).with(new ChangeDate(1, 1, 7, 1)));
+        }
+        DeskVersion uploaded = desk.version();
+        for (int i = 0; i < DeskHistory.LINES_MAX + 5; i++) {
+            desk = desk.after(Revision.following(desk.version(), 0, Revision.UPKEEP, 0, new DeskChange.Resolve(List.of())));
+        }
+
+        assertThat(desk.history()).hasSize(DeskHistory.LINES_MAX + 3);
+        assertThat(desk.past().madeBy(kill.token()).revision()).isEqualTo(kill.number());
+        assertThat(desk.history().get(2).change()).isEqualTo(new DeskChange.Together(List.of(new DeskChange.Abridged("contracts", 60_006))));
+        assertThat(desk.past().includes(uploaded)).isTrue();
+        assertThat(desk.past().since(uploaded)).as("revisions are missing").isNull();
+    }
+
+    @Test
     void rowsLeaveTheHistoryOnceOthersHaveHadTimeToCopyThem() {
         Desk desk = after(FIRST, ring(100, 0));
-        assertThat(desk.past().nextFor(FIRST.version()).change()).isEqualTo(ring(100, 0));
-
-        for (int i = 0; i < 16; i++) {
+        for (int i = 0; i < 63; i++) {
             desk = after(desk, ON);
         }
+        assertThat(desk.past().nextFor(FIRST.version()).change()).isEqualTo(ring(100, 0));
+
+        desk = after(desk, ON);
         assertThat(desk.history().get(1).change()).isEqualTo(new DeskChange.Abridged("contracts", 100));
         assertThat(desk.past().nextFor(FIRST.version())).isNull();
     }

@@ -127,18 +127,13 @@ public record LastWord(Timing timing, long nowMicros) {
             return;
         }
         for (Revision unseen : desk.past().after(timing.seenRevision())) {
-            if (!isOwnStep(unseen.date()) && undone.test(unseen.change())) {
+            if (!unseen.date().isOfSameRequestAs(timing.date()) && undone.test(unseen.change())) {
                 throw new Refusal(
                         Kind.OVERTAKEN,
                         unseen.by() + " changed this in revision " + unseen.number() + ", after you saw revision "
                                 + timing.seenRevision() + "; look again");
             }
         }
-    }
-
-    private boolean isOwnStep(ChangeDate saved) {
-        return saved.sharesSourceWith(timing.date())
-                && saved.sequence() == timing.date().sequence();
     }
 
     /** A revision that is about other rows counts as earlier. A repair puts back changes whose dates are lost. */
