@@ -130,13 +130,13 @@ class StatementTest {
     @Test
     void theOrdersOfEarlierDaysAreNotRead() {
         routers.trade("old", 100);
-        routers.runFor(5_000);
         routers.restartKeepingOrdersFor(RETENTION_MILLIS);
         routers.offerAt("0.40");
         long from = cut();
         routers.trade("today", 100);
         long to = cut();
         routers.trade("tomorrow", 50);
+        routers.runFor(2_000);
         List<Order> read = new ArrayList<>();
 
         assertThat(rows(routers, from, to, read)).containsExactly("C0,alder,100,1,100,0,0.00,0.00,-40.00,200,90.00,0.00");
@@ -159,7 +159,6 @@ class StatementTest {
     @Test
     void anAdjustmentRecordsNoCostSoTheOlderOrdersAreRead() {
         routers.trade("old", 100);
-        routers.runFor(5_000);
         routers.restartKeepingOrdersFor(RETENTION_MILLIS);
         long from = cut();
         adjust("out", -150, 7_000);
