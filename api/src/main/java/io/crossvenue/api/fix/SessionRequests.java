@@ -104,13 +104,15 @@ final class SessionRequests {
             takeListing(request, done -> new StatusRequest(sessionContext, done).trades(trades));
         } else if (request instanceof ApplicationRequest.PositionList list) {
             takeListing(request, done -> new PositionRequest(sessionContext, list, done).start());
+        } else if (request instanceof ApplicationRequest.ContractStatus status) {
+            takeListing(request, done -> new ContractStatusRequest(sessionContext, status, done).start());
         } else if (!request.origin().type().equals("j")) {
             sessionContext
                     .answers()
                     .rejectMessage(
                             request.origin(),
                             Answers.UNSUPPORTED_TYPE,
-                            "MsgType(35) must be D, F, G, H, q, AF, AD or AN");
+                            "MsgType(35) must be D, F, G, H, e, q, AF, AD or AN");
         }
     }
 

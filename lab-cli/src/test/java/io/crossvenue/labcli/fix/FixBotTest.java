@@ -117,6 +117,28 @@ class FixBotTest {
         }
     }
 
+    @Test
+    void anEngineAsksWhereAContractStands() throws Exception {
+        String contract = "/v1/admin/contracts/ENDING";
+        String operator = CLUSTER.info().operatorKey();
+        try (QuickFixClient engine = engine(5, CLUSTER.follower(), "")) {
+            engine.send("35=e|324=unknown|55=ENDING|263=0");
+            engine.expect("35=f|324=unknown|326=20");
+            CLUSTER.call(0, "PUT", contract, operator, Map.of("title", "Soon over"));
+            engine.send("35=e|324=open|55=ENDING|263=0");
+            engine.expect("35=f|324=open|55=ENDING|326=17");
+            CLUSTER.call(0, "POST", contract + "/resolution", operator, Map.of("payout", "0.25"));
+            engine.send("35=e|324=paid|55=ENDING|263=0");
+            engine.expect("35=f|324=paid|326=18|31=0.25|58=resolved");
+            CLUSTER.call(0, "DELETE", contract, operator, null);
+            engine.send("35=e|324=retired|55=ENDING|263=0");
+            engine.expect("35=f|324=retired|326=18|31=0.25");
+            engine.send("35=e|324=stream|55=C8|263=1");
+            engine.expect("35=f|324=stream|326=20");
+            assertThat(engine.complaints).isEmpty();
+        }
+    }
+
     /** It moves to another router when this one dies. */
     private static QuickFixClient engine(int trader, int router, String settings) throws Exception {
         List<ClusterInfo.Router> routers = CLUSTER.info().routers();

@@ -44,6 +44,7 @@ public sealed interface ApplicationRequest {
                         Origin.of(message, PositionList.POS_REQ_ID),
                         message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message),
                         Filter.read(message).symbol());
+            case "e" -> new ContractStatus(Origin.of(message, ContractStatus.SECURITY_STATUS_REQ_ID), message.text(Tag.SYMBOL), subscribes(message));
             default -> new Other(Origin.named(message, ""));
         };
     }
@@ -100,6 +101,11 @@ public sealed interface ApplicationRequest {
             Origin origin, boolean snapshot, @Nullable String symbol) implements ApplicationRequest {
         public static final int POS_REQ_ID = 710;
         private static final int POS_REQ_TYPE = 724;
+    }
+
+    /** SecurityStatusRequest. */
+    record ContractStatus(Origin origin, String symbol, boolean subscribes) implements ApplicationRequest {
+        public static final int SECURITY_STATUS_REQ_ID = 324;
     }
 
     /** A type of message that we do not take. */
