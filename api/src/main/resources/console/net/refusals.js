@@ -15,6 +15,7 @@ const FIELDS = {
   workForMs: "Work for",
   payForSpeed: "Pay for speed",
   postOnly: "Post only",
+  reduceOnly: "Reduce only",
   timeInForce: "the time in force",
   execId: "execution id",
 };

@@ -5,8 +5,10 @@ import { capitalised, count, money, NONE, time } from "../ui/format.js";
 import { redraw } from "../ui/redraw.js";
 import { table } from "../ui/table.js";
 import { venueLabel } from "../ui/venues.js";
+import { askToAdjust } from "./adjustments.js";
 import { askToCloseForTrader } from "./close.js";
 import { moneyOrNone, PROFIT, signed } from "./columns.js";
+import { askForContract } from "./contract-life.js";
 import { askForStatement } from "./statement.js";
 
 /** @type {import("../ui/table.js").Column<{venue: string, cash: string | null, free: string | null, asOf: string | null}>[]} */
@@ -38,6 +40,8 @@ export function startDeskPositions() {
     },
   });
   byId("close-for").addEventListener("click", () => askToCloseForTrader(() => exposure.refresh()));
+  byId("adjust").addEventListener("click", () => askToAdjust(() => exposure.refresh()));
+  byId("contract-life").addEventListener("click", () => askForContract(() => exposure.refresh()));
   byId("statement").addEventListener("click", askForStatement);
   byId("exposure-by").addEventListener("change", () => exposure.restart());
   exposure.restart();

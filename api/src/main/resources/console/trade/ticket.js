@@ -164,6 +164,7 @@ export class Ticket extends EventTarget {
       ...(immediate && workForMs >= 0 && { workForMs }),
       ...(payForSpeed && { payForSpeed }),
       ...(!immediate && this.#field("postOnly").checked && { postOnly: true }),
+      ...(this.#field("reduceOnly").checked && { reduceOnly: true }),
       ...(venues.length > 0 && { venues }),
       ...(account && { account }),
     };

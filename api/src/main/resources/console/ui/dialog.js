@@ -82,3 +82,15 @@ export function ask({ title, content, verb, dangerous = false, action }) {
  * @param {Record<string, string | number | boolean>} attributes of the input
  */
 export const field = (label, attributes) => tag("label.field", tag("span", label), element("input", attributes));
+
+/**
+ * A drop-down list.
+ * @param {string} label
+ * @param {Record<string, string | number | boolean>} attributes of the list
+ * @param {string} none what its first entry says, whose value is ""
+ * @param {string[]} values
+ */
+export function choice(label, attributes, none, values) {
+  const options = ["", ...values].map((value) => element("option", { value }, value || none));
+  return tag("label.field", tag("span", label), element("select", attributes, ...options));
+}

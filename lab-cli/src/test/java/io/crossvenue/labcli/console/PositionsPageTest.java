@@ -53,6 +53,71 @@ class PositionsPageTest extends ConsoleFixture {
         Browser.eventually(() -> assertThat(downloaded()).anyMatch(row -> row.startsWith("T2,C3,alder,0,2,30,30,")));
     }
 
+    @Test
+    void anOperatorAdjustsAPositionAndTakesItsContractToRetirement() {
+        browser.viewport(1280, 800);
+        browser.signIn(url(0) + "/#positions", CLUSTER.info().operatorKey());
+        book("100");
+        book("-7.5");
+        showPosition("+92.5");
+        browser.click("dialog tbody tr:first-child button");
+        browser.sees("dialog", "Undo this adjustment", "−7.5 at 0.4000 on alder");
+        confirm();
+        showPosition("+100");
+        browser.press(Keys.ESCAPE);
+
+        choose("C4 is open", "Retire");
+        browser.click("dialog button[type=submit]");
+        browser.sees("dialog .problem", "T3 holds 100");
+        browser.press(Keys.ESCAPE);
+        choose("C4 is open", "Set close");
+        browser.run("document.querySelector('dialog [name=closesAt]').value = '2020-01-01T00:00'");
+        confirm();
+        resolve("C4 is closed", "0");
+        choose("C4 is resolved", "Withdraw results");
+        confirm();
+        resolve("C4 is closed", "1");
+        choose("C4 is resolved", "Retire");
+        confirm();
+
+        browser.signIn(url(1) + "/#positions", CLUSTER.key(3));
+        browser.sees("#retired-total", "$60.00");
+    }
+
+    private void showPosition(String held) {
+        browser.click("#adjust");
+        browser.type("dialog [name=trader]", "T3");
+        browser.type("dialog [name=contract]", "C4", Keys.ENTER);
+        browser.sees("dialog", "T3's position in C4", "YES held: " + held);
+    }
+
+    private void book(String size) {
+        showPosition("");
+        browser.run("document.querySelector('dialog [name=venue]').value = 'alder'");
+        browser.type("dialog [name=size]", size);
+        browser.type("dialog [name=price]", "0.40");
+        confirm();
+    }
+
+    private void resolve(String state, String payout) {
+        choose(state, "Resolve");
+        browser.type("dialog [name=payout]", payout);
+        confirm();
+    }
+
+    private void choose(String state, String step) {
+        browser.click("#contract-life");
+        browser.type("dialog [name=contract]", "C4", Keys.ENTER);
+        browser.sees("dialog", state);
+        browser.click("dialog [aria-label='" + step + "']");
+        browser.sees("dialog button[type=submit]", step);
+    }
+
+    private void confirm() {
+        browser.click("dialog button[type=submit]");
+        browser.seesNo("dialog");
+    }
+
     private void hold(String trader, int size) {
         CLUSTER.call(
                 0,

@@ -362,6 +362,18 @@ class WhatIsSeenIsSentTest extends ConsoleFixture {
     }
 
     @Test
+    void aReduceOnlyOrderOpensNoPosition() {
+        openContract(0, key, "C16");
+        browser.click("#ticket-options summary");
+        browser.click("#ticket-reduce input");
+        browser.press(ESCAPE, "b5", TAB, "0.60");
+        browser.sees("#preview-body", "is not short of C16");
+        browser.press(ENTER);
+
+        browser.sees("#ticket-result", "reduce only", "is not short of C16");
+    }
+
+    @Test
     void aPriceForSpeedIsCheckedAndSent() {
         openContract(0, key, "C16");
         browser.click("#ticket-options summary");
