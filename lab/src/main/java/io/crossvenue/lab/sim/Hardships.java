@@ -21,7 +21,7 @@ final class Hardships {
         CANCEL_BY_HAND(0.08),
         FRACTIONS(0.2),
         KALSHI(0.05),
-        RESTING_CLOSES_AMONG_BUSTS(0.06);
+        CLOSES_AMONG_BUSTS(0.06);
 
         private final double shareOfSeeds;
 
@@ -78,7 +78,7 @@ final class Hardships {
             case CANCEL_BY_HAND -> cancelByHand();
             case KALSHI -> speakKalshi(anyVenue());
             case FRACTIONS -> someVenues().forEach(this::fillFractions);
-            case RESTING_CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
+            case CLOSES_AMONG_BUSTS -> bustUnderRestingOrders();
         }
     }
 

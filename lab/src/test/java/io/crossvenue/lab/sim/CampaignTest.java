@@ -17,8 +17,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class CampaignTest {
     /**
-     * An operator would settle a child that a fault of ours has left stuck, and Kalshi's protocol overrides a venue's other
-     * draws. So seeds with either come on top of these.
+     * An operator would settle a child that a fault of ours has left stuck, Kalshi's protocol overrides a venue's other
+     * draws, and closes among busts replace most resting orders. So seeds with any of those come on top of these.
      */
     private static final int SEEDS_WITHOUT_OPERATOR = 300;
 
@@ -74,7 +74,7 @@ class CampaignTest {
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
         long lastSeed = lastSeed(
-                1, SEEDS_WITHOUT_OPERATOR, seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed));
+                1, SEEDS_WITHOUT_OPERATOR, seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed) && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
 
         assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
     }
