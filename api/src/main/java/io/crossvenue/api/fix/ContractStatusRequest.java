@@ -21,10 +21,12 @@ record ContractStatusRequest(SessionContext sessionContext, ApplicationRequest.C
         if (request.subscribes()) {
             answer(UNKNOWN, OptionalInt.empty(), "SubscriptionRequestType(263) must be 0 (snapshot)");
         } else {
-            sessionContext.calls().call(
-                    () -> sessionContext.front().confirmDesk(),
-                    this::answer,
-                    refusal -> answer(UNKNOWN, OptionalInt.empty(), refusal.detail()));
+            sessionContext
+                    .calls()
+                    .call(
+                            () -> sessionContext.front().confirmDesk(),
+                            this::answer,
+                            refusal -> answer(UNKNOWN, OptionalInt.empty(), refusal.detail()));
         }
     }
 
@@ -36,7 +38,8 @@ record ContractStatusRequest(SessionContext sessionContext, ApplicationRequest.C
             answer(desk.knowsContract(name) ? NOT_AVAILABLE : UNKNOWN, payout, desk.whyNoContract(name));
             return;
         }
-        ContractState state = ContractState.of(desk, contract, sessionContext.front().clockMicros());
+        ContractState state =
+                ContractState.of(desk, contract, sessionContext.front().clockMicros());
         answer(
                 state == ContractState.OPEN ? READY_TO_TRADE : NOT_AVAILABLE,
                 state == ContractState.RESOLVED ? payout : OptionalInt.empty(),
@@ -45,8 +48,12 @@ record ContractStatusRequest(SessionContext sessionContext, ApplicationRequest.C
 
     private void answer(int status, OptionalInt payout, String text) {
         sessionContext.sink().send("f", out -> {
-            request.origin().address().writeTo(out)
-                    .text(ApplicationRequest.ContractStatus.SECURITY_STATUS_REQ_ID, request.origin().id())
+            request.origin()
+                    .address()
+                    .writeTo(out)
+                    .text(
+                            ApplicationRequest.ContractStatus.SECURITY_STATUS_REQ_ID,
+                            request.origin().id())
                     .text(Tag.SYMBOL, request.symbol())
                     .number(SECURITY_TRADING_STATUS, status);
             payout.ifPresent(price -> out.text(Tag.LAST_PX, Dollars.priceText(price)));

@@ -83,7 +83,9 @@ final class FillExport {
         Refusal.require(fromMicros < toMicros, "give both from and to, with from before to");
         return export(StatementReader.Span.find(front, fromMicros, toMicros).thenApply(span -> {
             StatementRows rows = new StatementRows(front, span);
-            front.desk().traders().forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
+            front.desk()
+                    .traders()
+                    .forEach(trader -> sources.add(new Source(Cursor.START, at -> rows.page(trader.name()))));
             return rows;
         }));
     }

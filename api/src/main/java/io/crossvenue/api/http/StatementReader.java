@@ -33,7 +33,9 @@ public final class StatementReader {
 
     /** A list of orders, the place in it of the next page, and the list that follows. */
     private record OrderList(
-            Function<Cursor, CompletableFuture<Front.Page>> page, Cursor at, @Nullable OrderList then) {}
+            Function<Cursor, CompletableFuture<Front.Page>> page,
+            Cursor at,
+            @Nullable OrderList then) {}
 
     /**
      * The span of a statement, and where its trades begin among the finished orders.

@@ -1,7 +1,7 @@
 package io.crossvenue.core.correction;
 
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
@@ -78,7 +78,8 @@ public class TradeDraft {
 
     void add(Correction correction) {
         Fill trade = correction.trade();
-        corrections = TradeList.plus(corrections, new Correction(correction.kind(), correction.id(), trade.onto(heldOn(trade.venue()))));
+        corrections = TradeList.plus(
+                corrections, new Correction(correction.kind(), correction.id(), trade.onto(heldOn(trade.venue()))));
     }
 
     /** What the order's trader held on the venue before this command. Null if nothing. */

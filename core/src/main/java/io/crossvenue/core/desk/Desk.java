@@ -155,7 +155,8 @@ public final class Desk {
 
     private void requireOperatorIn(Desk next) {
         Refusal.require(
-                !roster.hasOperator() || next.roster.hasOperator(), "this would leave no operator with a key; add another first");
+                !roster.hasOperator() || next.roster.hasOperator(),
+                "this would leave no operator with a key; add another first");
     }
 
     /** Refuses a change that would bring a revoked key back. Older logs hold such changes, so only a leader asks. */

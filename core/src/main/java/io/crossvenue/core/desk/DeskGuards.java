@@ -30,7 +30,8 @@ public final class DeskGuards {
     }
 
     static void requireStillAt(DeskHistory history, int revision, long hash) {
-        if (revision != history.version().revision() || (hash != 0 && hash != history.version().hash())) {
+        if (revision != history.version().revision()
+                || (hash != 0 && hash != history.version().hash())) {
             throw cameSecond();
         }
     }

@@ -42,7 +42,10 @@ final class OlderEdits {
         Revision last = null;
         for (Line line : lines) {
             if (!isUpkeep(line)) {
-                count += last != null && last.date().isOfSameRequestAs(line.revision().date()) ? 0 : 1;
+                count += last != null
+                                && last.date().isOfSameRequestAs(line.revision().date())
+                        ? 0
+                        : 1;
                 last = line.revision();
             }
         }
@@ -64,7 +67,8 @@ final class OlderEdits {
     private static Line joined(Line earlier, Line later) {
         List<DeskChange> parts = new ArrayList<>();
         Map<String, Integer> counts = new TreeMap<>();
-        DeskChange both = new DeskChange.Together(List.of(earlier.revision().change(), later.revision().change()));
+        DeskChange both = new DeskChange.Together(
+                List.of(earlier.revision().change(), later.revision().change()));
         DeskChanges.each(both, DeskChange.class).forEach(part -> {
             if (part instanceof DeskChange.Abridged rows) {
                 counts.merge(rows.what(), rows.rows(), Integer::sum);

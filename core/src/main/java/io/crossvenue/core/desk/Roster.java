@@ -44,7 +44,8 @@ final class Roster {
     }
 
     boolean hasOperator() {
-        return all().stream().anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
+        return all().stream()
+                .anyMatch(trader -> trader.operator() && !trader.keyHashes().isEmpty());
     }
 
     /** As they are stored, so with any that are valid again. */
@@ -65,7 +66,9 @@ final class Roster {
         if (change instanceof DeskChange.PutTraders put) {
             return with(put.traders().stream().map(this::keepingKeys).toList());
         } else if (change instanceof DeskChange.AddKey add) {
-            return withKeys(add.trader(), keys -> Stream.concat(keys, Stream.of(add.keyHash())).distinct());
+            return withKeys(
+                    add.trader(),
+                    keys -> Stream.concat(keys, Stream.of(add.keyHash())).distinct());
         } else if (change instanceof DeskChange.RevokeKey revoke) {
             return withKeys(
                     revoke.trader(),
@@ -96,7 +99,8 @@ final class Roster {
 
     private Roster withKeys(String name, UnaryOperator<Stream<String>> change) {
         Trader old = Desk.known("trader", this::named, name);
-        return with(List.of(old.withKeyHashes(change.apply(old.keyHashes().stream()).toList())));
+        return with(
+                List.of(old.withKeyHashes(change.apply(old.keyHashes().stream()).toList())));
     }
 
     /** The keys that these traders no longer hold are revoked. */
@@ -109,12 +113,14 @@ final class Roster {
             }
         }
         return new Roster(traders, holders, revokedKeys)
-                .revoking(changed.stream().flatMap(trader -> byName.getOrDefault(trader.name(), trader).keyHashes().stream()));
+                .revoking(changed.stream()
+                        .flatMap(trader -> byName.getOrDefault(trader.name(), trader).keyHashes().stream()));
     }
 
     /** Revokes those that nobody holds. */
     private Roster revoking(Stream<String> keyHashes) {
-        List<String> added = keyHashes.filter(hash -> !byKeyHash.containsKey(hash)).toList();
+        List<String> added =
+                keyHashes.filter(hash -> !byKeyHash.containsKey(hash)).toList();
         if (added.isEmpty()) {
             return this;
         }

@@ -174,7 +174,16 @@ public final class ChildFormat {
         long version = parentVersion - in.number();
         long venueAtMicros = in.time(base);
         int code = in.code();
-        return new Fill(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros,
+        return new Fill(
+                childId,
+                execId,
+                venue,
+                price,
+                size,
+                feeMicros,
+                atMicros,
+                version,
+                venueAtMicros,
                 StoredCodes.LIQUIDITY.withCode(code & ~HELD),
                 (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed()));
     }

@@ -76,7 +76,10 @@ final class KillSweeper {
 
     /** A shard that copies the whole desk also acts on each switch that went on and off again meanwhile. */
     private void missed(Desk before, Desk next, List<Revision> news) {
-        if (!news.isEmpty() && news.get(0).number() > before.revision() + 1 && before.revision() > 0 && !next.past().hasEveryEditAfter(before.revision())) {
+        if (!news.isEmpty()
+                && news.get(0).number() > before.revision() + 1
+                && before.revision() > 0
+                && !next.past().hasEveryEditAfter(before.revision())) {
             kills = kills.plus(Kill.DESK, BEYOND_HISTORY, ledger.lastNumber());
         }
         for (Revision revision : news) {

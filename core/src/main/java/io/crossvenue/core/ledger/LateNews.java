@@ -54,7 +54,8 @@ public final class LateNews {
             ledger.requireFresh(new Command.Checked(command.through(), Holding.NONE));
         }
         Order order = archived == null ? ledger.draft(report.order(), atMicros).old : archived;
-        OrderDraft draft = new OrderDraft(ledger, Trimming.reinstated(order, command.venue(), report.childId()), atMicros);
+        OrderDraft draft =
+                new OrderDraft(ledger, Trimming.reinstated(order, command.venue(), report.childId()), atMicros);
         Child child = draft.child(report.childId());
         LateReport late = merge(draft, report, followUps.strays().get(child.id()), command.keepsWords());
         boolean stops = late.filledMore && !draft.old.isFinal() && draft.stop == null;

@@ -1,10 +1,9 @@
 package io.crossvenue.core.ledger;
 
-import io.crossvenue.core.position.Positions;
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
@@ -17,6 +16,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
+import io.crossvenue.core.position.Positions;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -75,7 +75,9 @@ final class OrderDraft extends TradeDraft {
 
     @Override
     protected @Nullable Basis heldOn(String venue) {
-        return positions == null ? null : positions.of(old.key().trader(), old.key().contract()).basisOn(venue);
+        return positions == null
+                ? null
+                : positions.of(old.key().trader(), old.key().contract()).basisOn(venue);
     }
 
     void replace(Child child) {

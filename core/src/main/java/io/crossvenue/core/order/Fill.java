@@ -1,8 +1,8 @@
 package io.crossvenue.core.order;
 
-import org.jspecify.annotations.Nullable;
 import io.crossvenue.core.Hundredths;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One execution.
@@ -44,7 +44,17 @@ public record Fill(
         this(childId, execId, venue, price, size, feeMicros, atMicros, version, 0, LiquidityFlag.UNKNOWN);
     }
 
-    public Fill(String childId, String execId, String venue, int price, long size, long feeMicros, long atMicros, long version, long venueAtMicros, LiquidityFlag liquidity) {
+    public Fill(
+            String childId,
+            String execId,
+            String venue,
+            int price,
+            long size,
+            long feeMicros,
+            long atMicros,
+            long version,
+            long venueAtMicros,
+            LiquidityFlag liquidity) {
         this(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, null);
     }
 
@@ -75,12 +85,34 @@ public record Fill(
     /** The same trade with other figures. */
     public Fill with(int newPrice, long newSize, long newFeeMicros) {
         return new Fill(
-                childId, execId, venue, newPrice, newSize, newFeeMicros, atMicros, version, venueAtMicros, liquidity, heldBefore);
+                childId,
+                execId,
+                venue,
+                newPrice,
+                newSize,
+                newFeeMicros,
+                atMicros,
+                version,
+                venueAtMicros,
+                liquidity,
+                heldBefore);
     }
 
     /** The same trade, as it is booked onto what its trader holds. */
     public Fill onto(@Nullable Basis held) {
-        return Objects.equals(held, heldBefore) ? this : new Fill(
-                childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, held);
+        return Objects.equals(held, heldBefore)
+                ? this
+                : new Fill(
+                        childId,
+                        execId,
+                        venue,
+                        price,
+                        size,
+                        feeMicros,
+                        atMicros,
+                        version,
+                        venueAtMicros,
+                        liquidity,
+                        held);
     }
 }

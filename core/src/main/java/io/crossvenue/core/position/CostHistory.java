@@ -1,8 +1,8 @@
 package io.crossvenue.core.position;
 
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Basis;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
@@ -28,8 +28,14 @@ final class CostHistory {
      *
      * @param heldBefore null if it does not say, as an adjustment never does
      */
-    record Entry(long atMicros, long version, @Nullable Booking was, Booking now, @Nullable Basis heldBefore) {
-        static final Comparator<Entry> IN_TIME = Comparator.comparingLong(Entry::atMicros).thenComparingLong(Entry::version);
+    record Entry(
+            long atMicros,
+            long version,
+            @Nullable Booking was,
+            Booking now,
+            @Nullable Basis heldBefore) {
+        static final Comparator<Entry> IN_TIME =
+                Comparator.comparingLong(Entry::atMicros).thenComparingLong(Entry::version);
 
         long size() {
             return now.size() - (was == null ? 0 : was.size());

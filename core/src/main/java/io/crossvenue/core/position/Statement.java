@@ -1,12 +1,12 @@
 package io.crossvenue.core.position;
 
-import java.util.HashMap;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -53,7 +53,9 @@ public final class Statement {
 
     /** Takes another version of an order that it has heard. A finished order's older version can lack corrections that the stakes count. */
     public void addAgain(Order order) {
-        for (int i = correctionsHeard.getOrDefault(order.id(), 0); i < order.corrections().size(); i++) {
+        for (int i = correctionsHeard.getOrDefault(order.id(), 0);
+                i < order.corrections().size();
+                i++) {
             correctionsHeard.put(order.id(), i + 1);
             Correction correction = order.corrections().get(i);
             add(
@@ -92,7 +94,8 @@ public final class Statement {
                 new Place(contract, shard.start().carries(order) ? "" : trade.venue()),
                 flat -> lineOf(
                         new VenueStake(contract, flat.venue, Cost.NONE, 0, false, Resolution.NONE, List.of()), shard));
-        if (line.add(new CostHistory.Entry(trade.atMicros(), trade.version(), was, now, trade.heldBefore())) && ++kept > KEPT_MAX) {
+        if (line.add(new CostHistory.Entry(trade.atMicros(), trade.version(), was, now, trade.heldBefore()))
+                && ++kept > KEPT_MAX) {
             kept -= line.forgetCosts();
         }
     }

@@ -1,9 +1,9 @@
 package io.crossvenue.core.position;
 
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Basis;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
@@ -82,7 +82,8 @@ final class StatementLine {
 
     /** Whether it shows a cost that only older trades can tell. */
     boolean lacksCost() {
-        return stake.costed() && isActive()
+        return stake.costed()
+                && isActive()
                 && (recordedCost(fromMicros, opening, afterOpening).isEmpty()
                         || recordedCost(toMicros, closing, afterClosing).isEmpty());
     }
@@ -141,7 +142,9 @@ final class StatementLine {
             return OptionalLong.of(0);
         }
         Basis held = next == null ? new Basis(stake.cost().size(), stake.cost().basisMicros()) : next.heldBefore();
-        return stake.costed() && held != null && held.size() == size ? OptionalLong.of(held.micros()) : OptionalLong.empty();
+        return stake.costed() && held != null && held.size() == size
+                ? OptionalLong.of(held.micros())
+                : OptionalLong.empty();
     }
 
     private static CostHistory.Entry earlier(CostHistory.@Nullable Entry known, CostHistory.Entry entry) {

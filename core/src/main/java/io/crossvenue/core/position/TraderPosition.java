@@ -1,8 +1,8 @@
 package io.crossvenue.core.position;
 
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;

@@ -1,12 +1,12 @@
 package io.crossvenue.core.desk;
 
-import io.crossvenue.core.ChangeDate;
 import static io.crossvenue.core.desk.Desks.FIRST;
 import static io.crossvenue.core.desk.Desks.after;
 import static io.crossvenue.core.desk.Desks.ring;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,16 +155,19 @@ class DeskHistoryTest {
         Revision kill = desk.history().get(1);
         DeskChange step = ring(6, 0);
         for (int i = 0; i <= DeskHistory.LINES_MAX; i++) {
-            desk = desk.after(Revision.following(desk.version(), 0, "olga", 0, step).with(new ChangeDate(1, 1, 7, 1)));
+            desk = desk.after(
+                    Revision.following(desk.version(), 0, "olga", 0, step).with(new ChangeDate(1, 1, 7, 1)));
         }
         DeskVersion uploaded = desk.version();
         for (int i = 0; i < DeskHistory.LINES_MAX + 5; i++) {
-            desk = desk.after(Revision.following(desk.version(), 0, Revision.UPKEEP, 0, new DeskChange.Resolve(List.of())));
+            desk = desk.after(
+                    Revision.following(desk.version(), 0, Revision.UPKEEP, 0, new DeskChange.Resolve(List.of())));
         }
 
         assertThat(desk.history()).hasSize(DeskHistory.LINES_MAX + 3);
         assertThat(desk.past().madeBy(kill.token()).revision()).isEqualTo(kill.number());
-        assertThat(desk.history().get(2).change()).isEqualTo(new DeskChange.Together(List.of(new DeskChange.Abridged("contracts", 60_006))));
+        assertThat(desk.history().get(2).change())
+                .isEqualTo(new DeskChange.Together(List.of(new DeskChange.Abridged("contracts", 60_006))));
         assertThat(desk.past().includes(uploaded)).isTrue();
         assertThat(desk.past().since(uploaded)).as("revisions are missing").isNull();
     }

@@ -68,10 +68,18 @@ class KillSweepsTest {
         ledger.apply(new DeskCommand.SliceKills(true), 0);
         ledger.apply(new ShardCommand.AdoptRules(LedgerRules.CURRENT), 0);
         submit("ann", 3);
-        ledger.apply(new DeskCommand.Revise(Revision.following(ledger.desk().version(), 1, "risk", 0, new DeskChange.SetLimits("", Limits.DEFAULT))), 0);
-        Desk away = after(after(withResults(ledger.desk(), 5), new DeskChange.SetKill(ANN, true)), new DeskChange.SetKill(ANN, false));
+        ledger.apply(
+                new DeskCommand.Revise(Revision.following(
+                        ledger.desk().version(), 1, "risk", 0, new DeskChange.SetLimits("", Limits.DEFAULT))),
+                0);
+        Desk away = after(
+                after(withResults(ledger.desk(), 5), new DeskChange.SetKill(ANN, true)),
+                new DeskChange.SetKill(ANN, false));
 
-        ledger.apply(new DeskCommand.StageDesk(7, 0, withResults(away, DeskHistory.LINES_MAX + 1).whole()), 0);
+        ledger.apply(
+                new DeskCommand.StageDesk(
+                        7, 0, withResults(away, DeskHistory.LINES_MAX + 1).whole()),
+                0);
         ledger.apply(new DeskCommand.AdoptDesk(7, 1), 0);
         sweepAll();
 
@@ -80,7 +88,8 @@ class KillSweepsTest {
 
     private static Desk withResults(Desk desk, int reports) {
         for (int i = 0; i < reports; i++) {
-            desk = desk.after(Revision.following(desk.version(), 0, Revision.UPKEEP, 0, new DeskChange.Resolve(List.of())));
+            desk = desk.after(
+                    Revision.following(desk.version(), 0, Revision.UPKEEP, 0, new DeskChange.Resolve(List.of())));
         }
         return desk;
     }

@@ -89,7 +89,8 @@ final class TraderHabits implements FrontDialer.Habits {
         operator = new HastyOperator(world, loop, cluster, setup);
         choosy = setup.varied() && setup.scenario().seed() % 2 == 0;
         closes = setup.scenario().seed() % 4 == 0;
-        restsCloses = setup.varied() && Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(setup.scenario().seed());
+        restsCloses = setup.varied()
+                && Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(setup.scenario().seed());
         venues = setup.scenario().venueNames();
     }
 

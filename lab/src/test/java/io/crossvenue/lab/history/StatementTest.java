@@ -1,20 +1,20 @@
 package io.crossvenue.lab.history;
 
-import java.util.Map;
-import java.util.ArrayList;
-import io.crossvenue.core.order.Order;
-import io.crossvenue.api.http.StatementReader;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.api.http.StatementReader;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.order.Order;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -139,7 +139,8 @@ class StatementTest {
         routers.runFor(2_000);
         List<Order> read = new ArrayList<>();
 
-        assertThat(rows(routers, from, to, read)).containsExactly("C0,alder,100,1,100,0,0.00,0.00,-40.00,200,90.00,0.00");
+        assertThat(rows(routers, from, to, read))
+                .containsExactly("C0,alder,100,1,100,0,0.00,0.00,-40.00,200,90.00,0.00");
         assertThat(read).extracting(order -> order.key().clientOrderId()).containsExactly("today", "tomorrow");
     }
 

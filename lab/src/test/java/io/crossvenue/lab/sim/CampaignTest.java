@@ -74,7 +74,11 @@ class CampaignTest {
     @Test
     void everyPromiseHoldsUnderEverySeedsFaults() throws InterruptedException {
         long lastSeed = lastSeed(
-                1, SEEDS_WITHOUT_OPERATOR, seed -> !HastyOperator.attends(seed) && !Hardships.speaksKalshi(seed) && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
+                1,
+                SEEDS_WITHOUT_OPERATOR,
+                seed -> !HastyOperator.attends(seed)
+                        && !Hardships.speaksKalshi(seed)
+                        && !Hardships.Kind.CLOSES_AMONG_BUSTS.isDrawnBy(seed));
 
         assertThat(passes(1, lastSeed).neverReached()).isSubsetOf(RARER);
     }

@@ -11,6 +11,8 @@ import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.position.PositionState;
 import io.crossvenue.core.position.PositionView;
 import io.crossvenue.core.position.Positions;
+import io.crossvenue.core.position.Stakes;
+import io.crossvenue.core.position.Statement;
 import io.crossvenue.core.position.Valuation;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
@@ -67,6 +69,14 @@ public final class PositionsBenchmark {
         for (Grouping by : Grouping.values()) {
             time("sum by " + by, () -> by.sum(positions.view(""), desk, marks));
         }
+        time(
+                "all statements",
+                () -> IntStream.range(0, TRADERS)
+                        .mapToObj(trader ->
+                                new Stakes(positions.view("T" + trader).stakes(desk), 0, positions.start(), 0))
+                        .mapToInt(stakes ->
+                                new Statement(2, 3, List.of(stakes)).rows().size())
+                        .sum());
         byte[] snapshot = time(
                 "write a snapshot", () -> Cbor.encode(positions.smallParts().with(positions.view(""))));
         time(

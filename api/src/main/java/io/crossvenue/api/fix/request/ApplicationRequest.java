@@ -44,7 +44,11 @@ public sealed interface ApplicationRequest {
                         Origin.of(message, PositionList.POS_REQ_ID),
                         message.number(PositionList.POS_REQ_TYPE, 0, 3) == 0 && !subscribes(message),
                         Filter.read(message).symbol());
-            case "e" -> new ContractStatus(Origin.of(message, ContractStatus.SECURITY_STATUS_REQ_ID), message.text(Tag.SYMBOL), subscribes(message));
+            case "e" ->
+                new ContractStatus(
+                        Origin.of(message, ContractStatus.SECURITY_STATUS_REQ_ID),
+                        message.text(Tag.SYMBOL),
+                        subscribes(message));
             default -> new Other(Origin.named(message, ""));
         };
     }

@@ -1,11 +1,11 @@
 package io.crossvenue.router.shard.desk;
 
-import io.crossvenue.core.desk.DeskGuards;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
+import io.crossvenue.core.desk.DeskGuards;
 import io.crossvenue.core.desk.DeskRepair;
 import io.crossvenue.core.desk.DeskRows;
 import io.crossvenue.core.desk.DeskStop;
