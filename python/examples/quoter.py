@@ -2,6 +2,7 @@
 
 import asyncio
 import sys
+from contextlib import suppress
 from decimal import Decimal
 
 from crossvenue import Client, CrossvenueError, Level, StandingOrder
@@ -30,4 +31,7 @@ async def main(contract: str) -> None:
 
 
 if __name__ == "__main__":
-    asyncio.run(main(sys.argv[1]))
+    if len(sys.argv) != 2:
+        sys.exit(__doc__)
+    with suppress(KeyboardInterrupt):  # The quotes go when the lease lapses.
+        asyncio.run(main(sys.argv[1]))

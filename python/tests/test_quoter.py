@@ -169,3 +169,23 @@ def test_orders_at_a_frozen_leader_trade_at_most_once_and_the_stream_tells_of_ea
 
     asyncio.run(trade())
     assert cluster.filled() == 60
+
+
+def test_ctrl_c_and_a_closed_pipe_print_no_error(cluster: Cluster) -> None:
+    cluster.set_book("0.40", "0.60")
+    settings = os.environ | {"CROSSVENUE_URL": ",".join(cluster.urls), "CROSSVENUE_KEY": cluster.key}
+    example = [sys.executable, f"{PYTHON}/examples/quoter.py", "C0"]
+    # A shell's background job ignores SIGINT, and the quoter would inherit that.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    with subprocess.Popen(example, env=settings, stderr=subprocess.PIPE) as quoter:
+        try:
+            eventually(lambda: cluster.quotes_around("0.40", "0.60"))
+        finally:
+            quoter.send_signal(signal.SIGINT)
+        assert b"Traceback" not in quoter.communicate()[1]
+
+    command = [f"{PYTHON.parent}/crossvenue", "book", "C0"]
+    with subprocess.Popen(command, env=settings, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as book:
+        assert book.stdout and book.stderr
+        book.stdout.close()
+        assert book.stderr.read() == b""

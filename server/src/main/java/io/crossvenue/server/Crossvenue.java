@@ -1,5 +1,7 @@
 package io.crossvenue.server;
 
+import java.nio.file.Path;
+import java.nio.file.Files;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
@@ -41,6 +43,11 @@ import picocli.CommandLine.ScopeType;
 public final class Crossvenue implements Supplier<CommandLine> {
     private static final int FAILED = 1;
     private static final int BAD_INPUT = 2;
+
+    // The bits of a Unix file mode that give its type, and their value for a pipe.
+    private static final int S_IFMT = 0xF000;
+    private static final int S_IFIFO = 0x1000;
+
 
     private static final List<Class<?>> COMMANDS = List.of(
             InitCommand.class,
@@ -108,10 +115,21 @@ public final class Crossvenue implements Supplier<CommandLine> {
         int status = new CommandLine.RunLast().execute(parsed);
         CommandLine all = parsed.commandSpec().commandLine();
         if (status == 0 && all.getOut().checkError()) {
+            if (!writesToPipe()) {
             all.getErr().println("crossvenue: the command was carried out, but its output could not be written");
+            }
             return FAILED;
         }
         return status;
+    }
+
+    /** A write to a pipe fails only when its reader, such as {@code head}, has had enough. Other tools say nothing then. */
+    private static boolean writesToPipe() {
+        try {
+            return ((int) Files.getAttribute(Path.of("/dev/stdout"), "unix:mode") & S_IFMT) == S_IFIFO;
+        } catch (IOException | UnsupportedOperationException notUnix) {
+            return false;
+        }
     }
 
     /** For a subcommand that runs other commands. */
