@@ -97,10 +97,14 @@ The verdict is that they are now as strict as before, apart from the promises th
 | `ChangeTest`, `ReusedNameTest`, `LongReplayTest`, `FuzzTest`, `StockEngineTest` | They are as strict or stricter. |
 | `TombstonesTest`, `RefusedNamesTest`, `BusyFoldersTest` | They lost only checks of what was deleted. The released folders that hold it are still opened. |
 
+## A restore that forgets a Logon
+
+The clock keeps a new epoch above forgotten ones, unless most clocks were far ahead at the forgotten Logon. If shard 0 alone was then restored, the other shards logged that SenderCompID out at each order until the clocks caught up.
+Asking every shard at each Logon would make a Logon wait for a shard that is down. So only a session that a shard has refused asks them all, and tells shard 0 what they have seen (`Front.recallEpochs`). The engine's next Logon then works. `DeskForkTest` has the test.
+
 ## What stays
 
 - A cancel passes every epoch, and spares an order that a later Logon of its own SenderCompID entered. If the name came in another way, and perhaps after the cancel's SendingTime, the router asks the shard whether a later Logon exists, and if so leaves the cancel to it.
   The date alone would drop the cancel of an engine that had set its clock back. The Logon alone would drop the cancel of an old HTTP order whenever its engine reconnected. With both, only a SendingTime that jumped ahead misleads, and that message looks just like a prompt one.
 - An order's memory of its spent ids is bounded. Past 10,000 irregular ones it either counts a skipped number as used or must soon refuse every id.
-- If most clocks were far ahead at a Logon and shard 0 alone is then restored, other shards refuse that SenderCompID until the clocks have caught up. Another SenderCompID works.
 - `TombstoneReplay` keeps what old logs need: a lapsed tombstone moved the log's clock, and replicas compare that.

@@ -11,6 +11,12 @@ Each argument gives two situations in which the routers see the same and should 
 | Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. `TwoHistoriesTest.norDoTheyWhileTheAddedRoutersAreDown` is marked for this. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
 | The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. `addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is marked for this. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
+| An undated repeat of a forgotten order, whose venue was waived | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
+| A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
+| A pull's router dies before it reaches a leader | If the shard had no child, or was cancelling each itself, [the others see the same](bugs/pull-hidden-by-a-logged-cancel.md) with and without the pull. | Any other pulled child stops the shard, and so does the router's return. |
+| Routers that are cut off together from shard 0 keep their FIX sessions | They [hear the same](bugs/sessions-deaf-to-shard-0.md) whether the others are dead or trading. If they are dead, a Logout ends every way to cancel. | No report is lost or wrong. Each comes once the partition ends. |
+| Another SenderCompID's order takes a refused ClOrdID | A refused name may be used again at once. The other engine's message may have waited in the network since before the refusal, or have been sent after it. No sequence number orders two engines' messages, and their clocks need not agree. | The refusal claims nothing about other engines, and every session hears of the order. |
+| A held-up FIX cancel with a wrong SendingTime ends a later order of its name | Its bytes and its arrival are those of a prompt cancel of that order, which must be obeyed. | An OrderID in the cancel. An order from a later Logon of the same engine is always spared. |
 
 Other limits have arguments of their own:
 
@@ -18,7 +24,6 @@ Other limits have arguments of their own:
 - [Early withdrawal from a mass expiry](bugs/d6-early-withdrawal.md)
 - [Size behind a lost child, on a venue with no rule against self-trades](bugs/lost-resting-child-hides-a-venue.md)
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
-- [The repeat of a forgotten order that no venue names](bugs/forgotten-order-trades-again.md)
 - [A ClOrdID that is reused before its refusal is known to be read](bugs/refused-name-outlives-its-refusal.md)
 - [A pull that only a dead router knows of](bugs/pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bugs/pull-after-an-upgrade-from-0.1.0.md)
 - [Cancels after a power cut, with a shard still down](desk-leads.md)

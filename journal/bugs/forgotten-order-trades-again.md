@@ -37,6 +37,12 @@ Every submit would also wait for a query to each such venue, for a week after ea
 
 Refusing every submit that might be a repeat is safe in all four cases, but a new submit looks the same, so that is stopping for `retentionDays`. An operator can choose it by withholding the waiver, or by leaving the kill switch on.
 
+**What that argument missed.** It takes the request to be the same in both histories, but many say when they were decided. A FIX engine is told to send its unanswered orders again with PossResend, and an hour-old one then entered, whatever its TransactTime.
+While an order may be unnamed, a submit that is dated before the loss now gets the same 504 as a named one (`EntryDeadline.requireNoLostRepeat`). The cost is that, after a waiver, such a submit is refused even if it never traded.
+So the table holds only for a repeat with no date: plain HTTP, or a PossResend with a new TransactTime.
+
+The last row is still an open bug, with a marked test in `LostHistoryTest`. A Bloom filter would bound the memory, but not the wait: an hour at the peak is millions of children, which venues list 200 at a time while the desk stays closed.
+
 **Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder` there shows the limit.
 
 On real processes, the check's restore plan with seed 2 then broke no promise in 5,385 orders. One forgotten order was entered again, and the two filled no more than its size together.

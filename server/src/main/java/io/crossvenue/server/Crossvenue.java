@@ -1,7 +1,5 @@
 package io.crossvenue.server;
 
-import java.nio.file.Path;
-import java.nio.file.Files;
 import io.crossvenue.client.ApiClient;
 import io.crossvenue.client.Preload;
 import io.crossvenue.client.admin.AdminCommand;
@@ -22,7 +20,9 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceLoader;
@@ -47,7 +47,6 @@ public final class Crossvenue implements Supplier<CommandLine> {
     // The bits of a Unix file mode that give its type, and their value for a pipe.
     private static final int S_IFMT = 0xF000;
     private static final int S_IFIFO = 0x1000;
-
 
     private static final List<Class<?>> COMMANDS = List.of(
             InitCommand.class,
@@ -116,7 +115,7 @@ public final class Crossvenue implements Supplier<CommandLine> {
         CommandLine all = parsed.commandSpec().commandLine();
         if (status == 0 && all.getOut().checkError()) {
             if (!writesToPipe()) {
-            all.getErr().println("crossvenue: the command was carried out, but its output could not be written");
+                all.getErr().println("crossvenue: the command was carried out, but its output could not be written");
             }
             return FAILED;
         }

@@ -20,6 +20,7 @@ import io.crossvenue.router.front.Cursor;
 import io.crossvenue.router.front.Front;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. An auditor's follows everyone's, and takes none. */
@@ -84,6 +85,12 @@ final class TradingSession implements Front.StreamListener {
         turns = new StreamTurns(tasks, reporter.unsent());
         Trader viewer = trader.with(Role.TRADER).withKeyHashes(List.of());
         FirstSentOrders own = new FirstSentOrders(connection >>> 2, (connection >>> 2) + TOKENS);
+        Consumer<String> superseded = why -> {
+            if (tasks.session().active()) {
+                front.recallEpochs(epoch.session());
+            }
+            tasks.session().end(why);
+        };
         sessionContext = new SessionContext(
                 viewer,
                 tasks.host(),
@@ -96,7 +103,7 @@ final class TradingSession implements Front.StreamListener {
                 checkpoints,
                 new ResentReplacements(tasks.session().traderClock(), front.clockMicros()),
                 new ReplayRefusals(checkpoints),
-                new OrderFinder(front, viewer, new LogonEpoch(epoch, tasks.session()::end), own),
+                new OrderFinder(front, viewer, new LogonEpoch(epoch, superseded), own),
                 new RequestDates(
                         connections.apiThread.readClock().line(),
                         tasks.session().traderClock()),

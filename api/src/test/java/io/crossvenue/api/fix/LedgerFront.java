@@ -79,6 +79,7 @@ final class LedgerFront extends UnreliableFront {
     boolean othersReachShard0;
 
     int renewals;
+    int epochsRecalled;
     List<Integer> outOfReach = List.of();
     List<Integer> leaderless = List.of();
     /** A cancel is then never saved or answered. */
@@ -410,6 +411,11 @@ final class LedgerFront extends UnreliableFront {
             apply(new SessionCommand.SaveSessions(sessions));
             return new SavedSessions(ledger.displaced(sessions), ledger.epochs().notAlone(sessions));
         });
+    }
+
+    @Override
+    public void recallEpochs(FixSession.Id id) {
+        epochsRecalled++;
     }
 
     @Override

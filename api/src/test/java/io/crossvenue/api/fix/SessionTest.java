@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.ledger.SessionCommand;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -171,6 +174,18 @@ class SessionTest {
 
         assertThat(bench.logOn("alice").closed).isFalse();
         assertThat(bench.acceptor.sessions()).isOne();
+    }
+
+    @Test
+    void aSessionThatAShardRefusesForALaterLogonHasShard0RemindedOfThatLogon() {
+        RawTrader alice = bench.logOn("alice");
+        SessionEpoch forgotten = new SessionEpoch(new FixSession.Id("alice", "alice"), Long.MAX_VALUE / 2, 0);
+        bench.cluster.apply(new SessionCommand.RaiseEpoch(forgotten));
+
+        alice.send("D", "11=a|" + Bench.BUY_100);
+
+        assertThat(alice.closed).isTrue();
+        assertThat(bench.cluster.epochsRecalled).isOne();
     }
 
     @Test

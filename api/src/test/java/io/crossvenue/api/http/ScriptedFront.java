@@ -313,6 +313,11 @@ final class ScriptedFront implements Front {
     }
 
     @Override
+    public void recallEpochs(FixSession.Id id) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public CompletableFuture<Boolean> othersReachShard0() {
         throw new UnsupportedOperationException();
     }

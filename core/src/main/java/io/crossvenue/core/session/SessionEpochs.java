@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The highest epoch that a shard has seen of each FIX session, as part of its ledger. */
 public final class SessionEpochs {
@@ -37,8 +38,7 @@ public final class SessionEpochs {
 
     /** Returns whether the epoch is new. Throws a {@link Refusal} if a later one has been seen. */
     public boolean raise(SessionEpoch epoch) {
-        Map<String, SessionEpoch> own = of(epoch.session());
-        SessionEpoch highest = own.getOrDefault(epoch.session().senderCompId(), own.get(DROPPED));
+        SessionEpoch highest = highest(epoch.session());
         if (highest != null && epoch.isBefore(highest)) {
             throw new Refusal(RefusalCode.SUPERSEDED, "another Logon has taken over this SenderCompID");
         } else if (highest != null && !highest.isBefore(epoch)) {
@@ -49,12 +49,23 @@ public final class SessionEpochs {
         return true;
     }
 
+    /** The first epoch of the last Logon that binds this session. It is that of Logon 0 if there has been none. */
+    public SessionEpoch lastLogon(FixSession.Id session) {
+        SessionEpoch highest = highest(session);
+        return new SessionEpoch(session, highest == null ? 0 : highest.logon(), 0);
+    }
+
     /** The connections of those sessions whose traders have more than one SenderCompID. Only shard 0 hears of them all. */
     public List<Long> notAlone(List<FixSession> sessions) {
         return sessions.stream()
                 .filter(session -> of(session.id()).size() > 1)
                 .map(FixSession::connection)
                 .toList();
+    }
+
+    private @Nullable SessionEpoch highest(FixSession.Id session) {
+        Map<String, SessionEpoch> own = of(session);
+        return own.getOrDefault(session.senderCompId(), own.get(DROPPED));
     }
 
     private void dropSurplus(Map<String, SessionEpoch> own) {

@@ -5,6 +5,7 @@ import static io.crossvenue.lab.history.Routers.RESTING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -20,6 +21,8 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Stop;
+import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.VenueSettings;
 import java.nio.file.Path;
@@ -105,6 +108,33 @@ class DeskForkTest {
         assertThat(deskOf(node).revoked("stolen")).isTrue();
         assertThat(deskOf(node).history()).last().extracting(Revision::by).isEqualTo(DeskRepair.AUTHOR);
         assertThat(onReopening).isEqualTo(deskOf(node).version());
+    }
+
+    @Test
+    void aForgottenLogonThatFastClocksDatedCostsItsEngineOnlyOneMoreLogon() {
+        routers = Routers.sharded(1, 4);
+        FixSession.Id engine = new FixSession.Id(ANN.name(), "engine");
+        backUp();
+        routers.nodes.forEach(node -> node.host.skewClock(3_600_000));
+        routers.runFor(1_000);
+        routers.result(logOnAndSubmit(engine, "early"));
+        routers.nodes.forEach(node -> node.host.skewClock(0));
+        restore();
+        routers.runFor(5_000);
+        change(new DeskChange.SetKill(Kill.DESK, false));
+        assertThat(routers.refused(logOnAndSubmit(engine, "late")).code()).isEqualTo(RefusalCode.SUPERSEDED);
+
+        routers.ask(front -> CompletableFuture.runAsync(() -> front.recallEpochs(engine), Runnable::run));
+        routers.runFor(100);
+
+        assertThat(routers.result(logOnAndSubmit(engine, "late")).changed()).isTrue();
+    }
+
+    private CompletableFuture<Front.Accepted> logOnAndSubmit(FixSession.Id engine, String id) {
+        SessionEpoch epoch = routers.ask(front -> front.openSession(engine, 1, true, front.now()))
+                .epoch();
+        return routers.send(
+                front -> front.submit(Routers.key(id), RESTING, front.now().in(epoch)));
     }
 
     @Test

@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The venues remember children that a cluster has forgotten, so no id may be given out again, and no submit taken again. */
 class LostHistoryTest {
@@ -126,6 +128,27 @@ class LostHistoryTest {
 
     @Test
     void ofTooManyForgottenOrdersTheNewestAreNamedAndNoneIsDenied() {
+        Terms terms = forgetTooMany();
+
+        assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
+        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7_00);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Only the newest forgotten orders are listed", withExceptions = MultipleFailuresError.class)
+    void anUndatedRepeatOfOneOfTheOldestDoesNotTradeAgain() {
+        forgetTooMany();
+        long before = routers.childrenAtVenue();
+
+        CompletableFuture<?> repeat = routers.leader().send(front -> front.submit(key("o400"), buy(7)));
+        routers.await(repeat::isDone);
+        routers.runFor(1_000);
+
+        assertSoftly(promise -> promise.assertThat(routers.childrenAtVenue()).isEqualTo(before));
+    }
+
+    private Terms forgetTooMany() {
         routers = Routers.withArchive(1, ArchiveOptions.DEFAULT.withForgottenListedMax(100));
         List<Storage.Image> backups = backUp();
         Terms terms = enterWithin(Duration.ofMinutes(1));
@@ -137,10 +160,7 @@ class LostHistoryTest {
         restore(backups);
         routers.runFor(60_000);
         acceptTheLoss();
-
-        assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
-        assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7_00);
+        return terms;
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.crossvenue.lab.history;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
@@ -164,6 +165,31 @@ class VenueAwayAtStartTest {
 
         assertThat(routers.refusal(routers.nodes.get(0).send(front -> front.submit(Routers.key("forgotten"), timed))))
                 .isEqualTo(Refusal.Kind.FORGOTTEN);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aRepeatThatSaysWhenItWasDecidedDoesNotTradeAgainThoughNoVenueNamesIt(boolean overFix) {
+        adapter.cannotList = true;
+        long decided = routers.world.wallMicros();
+        forgetATradeAtAlder();
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(500);
+
+        assertThat(routers.refusal(routers.leader()
+                        .send(front -> front.submit(
+                                Routers.key("forgotten"),
+                                Routers.buy(7),
+                                overFix
+                                        ? front.now().dated(ChangeDate.at(decided))
+                                        : front.now().decidedAt(decided)))))
+                .isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(routers.ask(front -> front.submit(
+                                Routers.key("new"), Routers.buy(7), front.now().decidedAt(front.clockMicros())))
+                        .changed())
+                .isTrue();
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TokenRange;
 import io.crossvenue.core.position.Grouping;
 import io.crossvenue.core.session.FixSession;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -160,6 +161,12 @@ public sealed interface Call {
 
     /** For shard 0 alone. Answered with {@link Notice.Saved}. */
     record SaveSessions(List<FixSession> sessions) implements Call, Write {}
+
+    /** Answered with {@link Notice.EpochIs}. */
+    record ShowEpoch(FixSession.Id id) implements Call {}
+
+    /** For shard 0 alone, which then gives later epochs. Answered with {@link Notice.Saved}, or refused if it has a later one. */
+    record RecallEpoch(SessionEpoch epoch) implements Call, Write {}
 
     /** For shard 0 alone. Answered with {@link Notice.DeskAt}. */
     record Revise(long token, DeskChange change) implements Call, Write {}

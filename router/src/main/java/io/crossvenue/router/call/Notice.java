@@ -105,6 +105,9 @@ public sealed interface Notice {
     /** A FIX session as its last connection left it, and the new connection's epoch. */
     record SessionWas(long id, FixSession session, SessionEpoch epoch) implements Notice {}
 
+    /** The shard takes no order of this FIX session with an earlier epoch. */
+    record EpochIs(long id, SessionEpoch epoch) implements Notice {}
+
     /** No order has the id, and none can enter under it until this time. */
     record Barred(long id, long untilMicros) implements Notice {}
 

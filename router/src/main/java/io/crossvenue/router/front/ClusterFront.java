@@ -352,6 +352,14 @@ public final class ClusterFront implements Front {
     }
 
     @Override
+    public void recallEpochs(FixSession.Id id) {
+        for (int shard = 1; shard < shards.size(); shard++) {
+            CompletableFuture<?> unused = call(shard, "", new Call.ShowEpoch(id), Notice.EpochIs.class)
+                    .thenCompose(seen -> call(0, "", new Call.RecallEpoch(seen.epoch()), Notice.Saved.class));
+        }
+    }
+
+    @Override
     public CompletableFuture<PositionPage> positions(String trader, String contract, String after, int limit) {
         return readPositions(new Call.ShowPositions(trader, contract, after, limit));
     }

@@ -186,6 +186,12 @@ public interface Front {
     CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions);
 
     /**
+     * Tells shard 0 of the last Logons that the other shards have seen of a session which they have refused. If a restore has
+     * made it forget one, the next Logon would otherwise be refused too.
+     */
+    void recallEpochs(FixSession.Id id);
+
+    /**
      * A trader's positions: up to {@code limit} from each shard, in no order.
      *
      * @param contract empty for those whose names follow {@code after}

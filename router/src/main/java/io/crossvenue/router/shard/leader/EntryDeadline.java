@@ -8,6 +8,7 @@ import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.archive.Archive;
+import io.crossvenue.router.call.Timing;
 import java.util.function.Supplier;
 
 /**
@@ -101,6 +102,17 @@ public final class EntryDeadline {
                     Kind.FORGOTTEN,
                     "no order has this ClOrdID now, but one that the cluster has lost may have had it;"
                             + " ask by the order's OrderID(37)");
+        }
+    }
+
+    /** A submit that says that it was decided before a loss may have made a lost order which no venue has named. */
+    void requireNoLostRepeat(Timing timing) {
+        long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
+        if (unnamedMicros != 0 && timing.fixed() && timing.date().earliestMicros() <= unnamedMicros) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "the cluster may have lost history since this order was decided, so it may have traded, and is not entered"
+                            + STOP);
         }
     }
 

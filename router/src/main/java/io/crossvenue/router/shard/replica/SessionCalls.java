@@ -14,6 +14,8 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
     void addTo(CallHandlers handlers) {
         handlers.on(Call.OpenSession.class, this::open);
         handlers.on(Call.SaveSessions.class, this::save);
+        handlers.on(Call.ShowEpoch.class, this::show);
+        handlers.on(Call.RecallEpoch.class, this::recall);
     }
 
     private void open(Caller caller, Call.OpenSession open) {
@@ -23,6 +25,17 @@ record SessionCalls(RouterContext context, LeaderTerm term) {
         term.leader.propose(new SessionCommand.RaiseEpoch(epoch));
         term.leader.propose(new SessionCommand.OpenSession(open.id(), open.connection(), open.reset()));
         term.tellWhenCommitted(caller, was);
+    }
+
+    private void show(Caller caller, Call.ShowEpoch show) {
+        term.tellWhenCommitted(
+                caller,
+                new Notice.EpochIs(caller.id(), term.leader.ahead().epochs().lastLogon(show.id())));
+    }
+
+    private void recall(Caller caller, Call.RecallEpoch recall) {
+        term.leader.propose(new SessionCommand.RaiseEpoch(recall.epoch()));
+        term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 
     private void save(Caller caller, Call.SaveSessions save) {
