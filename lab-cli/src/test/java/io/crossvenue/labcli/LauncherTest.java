@@ -9,8 +9,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The launcher's script, with programs in the place of {@code java} and {@code sleep} that never end by themselves. */
 class LauncherTest {
@@ -20,18 +21,20 @@ class LauncherTest {
     @TempDir
     Path home;
 
-    @Test
-    void aKilledRouterLeavesNothingWaitingToArchiveItsClasses() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKilledRouterLeavesNothingWaitingToArchiveItsClasses(boolean withItsGroup) throws Exception {
         program("sleep", NEVER_ENDS);
 
-        killTheRouterDuring("bin/sleep 60");
+        killTheRouterDuring("bin/sleep 60", withItsGroup);
     }
 
-    @Test
-    void aKilledRouterEndsTheArchivingOfItsClassesAndItsFilesGo() throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aKilledRouterEndsTheArchivingOfItsClassesAndItsFilesGo(boolean withItsGroup) throws Exception {
         program("sleep", "");
 
-        killTheRouterDuring("ClassTour");
+        killTheRouterDuring("ClassTour", withItsGroup);
 
         assertThat(home.resolve("lib")).isDirectoryNotContaining(Files::isDirectory);
     }
@@ -41,19 +44,21 @@ class LauncherTest {
         running("").forEach(ProcessHandle::destroyForcibly);
     }
 
-    private void killTheRouterDuring(String step) throws Exception {
+    private void killTheRouterDuring(String step, boolean withItsGroup) throws Exception {
         program("java", NEVER_ENDS);
         for (String file : List.of("lib/router.classpath", "lib/lab.classpath", "jvm/router.options")) {
             write(file, "unused");
         }
         Path launcher = Files.copy(Path.of("../crossvenue"), home.resolve("crossvenue"));
-        ProcessBuilder builder = new ProcessBuilder("bash", launcher.toString(), "router");
+        ProcessBuilder builder = new ProcessBuilder("setsid", "bash", launcher.toString(), "router");
         builder.environment().put("JAVA_HOME", home.toString());
         builder.environment().put("PATH", home.resolve("bin") + ":" + System.getenv("PATH"));
         Process router = builder.start();
         await().atMost(PATIENCE).until(() -> !running(step).isEmpty());
 
-        router.destroyForcibly();
+        new ProcessBuilder("bash", "-c", "kill -9 -- " + (withItsGroup ? -router.pid() : router.pid()))
+                .start()
+                .waitFor();
 
         await().atMost(PATIENCE).untilAsserted(() -> assertThat(running("")).isEmpty());
     }
