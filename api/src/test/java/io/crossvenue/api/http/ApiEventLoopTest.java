@@ -44,6 +44,13 @@ class ApiEventLoopTest {
     }
 
     @Test
+    void theHttpPortRunsOnSuchLoops() {
+        try (TestServer server = new TestServer()) {
+            assertThat(server.eventLoop.getClass()).isEqualTo(ApiEventLoop.class);
+        }
+    }
+
+    @Test
     void allTheWorkThatOneReadBringsIsDoneBeforeTheNext() {
         Set<Integer> readsSeen = new HashSet<>();
         CompletableFuture<Boolean> done = new CompletableFuture<>();

@@ -5,6 +5,7 @@ import static io.crossvenue.api.http.ScriptedFront.BOB;
 import static io.crossvenue.api.http.ScriptedFront.OPERATOR;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.crossvenue.config.Keys;
 import io.crossvenue.core.desk.DeskChange;
@@ -18,6 +19,9 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import io.netty.channel.embedded.EmbeddedChannel;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -89,6 +93,18 @@ class ConnectionRoomTest {
         assertThat(answers).containsOnly(200, 429);
         assertThat(killSwitch()).isEqualTo(200);
         assertThat(status(open(""), "DELETE /v1/orders/K1", ALICE)).isEqualTo(202);
+    }
+
+    @Test
+    void aLargeRouterKeepsOnlyAThousandPlacesFromItsTraders() {
+        Capacity capacity = Capacity.standard(40_000);
+        server = new TestServer(capacity);
+        EmbeddedChannel connection = new EmbeddedChannel();
+        IntConsumer admit = n -> capacity.admit(connection, new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET));
+
+        IntStream.range(0, 39_000).forEach(admit);
+
+        assertThatThrownBy(() -> admit.accept(39_000)).hasMessageContaining("limit of 39000 connections");
     }
 
     @ParameterizedTest

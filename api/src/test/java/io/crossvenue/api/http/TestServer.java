@@ -1,5 +1,6 @@
 package io.crossvenue.api.http;
 
+import io.netty.channel.EventLoop;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
@@ -48,6 +49,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     /** Old placements that a router which was paused still has when a command comes. */
     final List<Placement> heardFirst = new CopyOnWriteArrayList<>();
 
+    volatile EventLoop eventLoop;
     volatile Guarantees guarantees = Guarantees.ALL;
     private volatile Placement placement = new Membership(
                     0, List.of(new Address("a", 1), new Address("b", 1), new Address("c", 1)), 1, 3)
@@ -71,11 +73,16 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 1,
                 new HttpApi.Parts(
                         host,
-                        loop -> new ApiThread(host.adopt(loop), front, host.newRandom()),
+                        this::apiThread,
                         this,
                         capacity,
                         metrics));
         api.open();
+    }
+
+    private ApiThread apiThread(EventLoop loop) {
+        eventLoop = loop;
+        return new ApiThread(host.adopt(loop), front, host.newRandom());
     }
 
     static JsonNode json(HttpResponse<String> answer) throws IOException {

@@ -36,6 +36,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import io.crossvenue.router.archive.Finished;
+import java.util.function.LongFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 
 /** One front against three scripted replicas. Router 0 leads, and the front is on router 1 unless a test says otherwise. */
 class ShardClientTest {
@@ -140,12 +145,108 @@ class ShardClientTest {
 
     @Test
     void hundredsOfStreamsMoveInOneRoundTrip() {
-        IntStream.range(0, ShardReads.CATCH_UPS_MAX + 10).forEach(each -> stream());
+        IntStream.range(0, 600).forEach(each -> stream());
 
         own.silent = true;
         run(700);
 
-        assertThat(third.taken()).hasSize(ShardReads.CATCH_UPS_MAX);
+        assertThat(third.taken()).hasSize(512);
+    }
+
+    @Test
+    void fewerMoveAtOnceIfTheirPagesHaveBeenLarge() {
+        List<Order> page = Finished.range(1, 150);
+        IntStream.range(0, 600).forEach(each -> stream(page));
+
+        own.silent = true;
+        run(700);
+
+        assertThat(third.taken()).hasSize(16_000 / 150 + 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 20", "200, 4", "5000, 2"})
+    void theMoreStreamsThereAreTheMoreSeldomEachHearsThatItsShardWasQuiet(int streams, int wordsEach) {
+        List<Long> words = new ArrayList<>();
+        ShardReads.Follower follower = new ShardReads.Follower() {
+            @Override
+            public void lost() {}
+
+            @Override
+            public void changes(Notice.Changes changes) {}
+
+            @Override
+            public void quietThrough(long version) {
+                words.add(version);
+            }
+        };
+        for (int each = 0; each < streams; each++) {
+            client.reads.follow(new Call.Follow("ann", 7, 0), 7, follower);
+            own.say(new Notice.Changes(own.only().id(), List.of(), 7, false));
+        }
+
+        IntStream.range(0, 20).forEach(word -> own.announce());
+
+        assertThat(words).hasSize(streams * wordsEach);
+    }
+
+    @Test
+    void ordersThatTimeOutShowAJam() {
+        showThatNoBacklogWaits();
+        for (int step = 0; step < 70; step++) {
+            submitForATenthOfASecond();
+        }
+
+        assertThat(client.calls.flooded()).isTrue();
+    }
+
+    @Test
+    void soDoSlowRefusals() {
+        answerASecondLate(id -> new Notice.Refused(id, RefusalCode.UNAVAILABLE, "busy"), () -> {});
+
+        assertThat(client.calls.flooded()).isTrue();
+    }
+
+    @Test
+    void quickRepeatsDoNotHideOne() {
+        Order order = Finished.range(1, 1).get(0);
+        answerASecondLate(id -> new Notice.One(id, order, true), () -> {
+            submit();
+            submitsAtTheLeader().forEach(id -> leader.say(new Notice.One(id, order, false)));
+        });
+
+        assertThat(client.calls.flooded()).isTrue();
+    }
+
+    private void showThatNoBacklogWaits() {
+        run(3_000);
+    }
+
+    private void answerASecondLate(LongFunction<Notice> answer, Runnable afterEachStep) {
+        showThatNoBacklogWaits();
+        List<List<Long>> sent = new ArrayList<>();
+        for (int step = 0; step < 70 && !client.calls.flooded(); step++) {
+            sent.add(submitForATenthOfASecond());
+            if (step >= 10) {
+                sent.get(step - 10).forEach(id -> leader.say(answer.apply(id)));
+            }
+            afterEachStep.run();
+        }
+    }
+
+    private List<Long> submitForATenthOfASecond() {
+        IntStream.range(0, 100).forEach(each -> submit());
+        run(100);
+        return submitsAtTheLeader();
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void submit() {
+        client.calls.call("ann", new Call.Submit(new OrderKey("ann", "C0", "b"), TERMS), Function.identity());
+    }
+
+    private List<Long> submitsAtTheLeader() {
+        return leader.taken().stream().filter(each -> each.call() instanceof Call.Submit).map(CallEnvelope::id).toList();
     }
 
     @Test
@@ -273,6 +374,10 @@ class ShardClientTest {
 
     /** It is live, on the own replica, at version 7. */
     private List<String> stream() {
+        return stream(List.of());
+    }
+
+    private List<String> stream(List<Order> firstPage) {
         List<String> heard = new ArrayList<>();
         Front.StreamListener listener = new Front.StreamListener() {
             @Override
@@ -288,7 +393,7 @@ class ShardClientTest {
         StreamHold hold = new StreamHold(loop, AnswerOptions.DEFAULT);
         new OrderStream("ann", List.of(client.reads), List.of(), hold, listener);
         leader.confirm(7);
-        own.say(new Notice.Changes(own.only().id(), List.of(), 7, false));
+        own.say(new Notice.Changes(own.only().id(), firstPage, 7, false));
         return heard;
     }
 
