@@ -78,6 +78,12 @@ public final class ReadClock {
         return new Line(readElsewhere);
     }
 
+    /** Whether the thread has just stalled or had a long turn, so that what it last read may be old. */
+    public boolean isBehind() {
+        noteStall(loop.nowNs());
+        return !stalls.isEmpty();
+    }
+
     private void tick() {
         long nowNs = loop.nowNs();
         noteStall(nowNs);
@@ -127,8 +133,7 @@ public final class ReadClock {
 
         /** Whether the thread has just stalled, so that bytes may be waiting unread. */
         public boolean draining() {
-            noteStall(loop.nowNs());
-            return !stalls.isEmpty();
+            return isBehind();
         }
 
         /** The earliest that the connection can have reached this machine, if the thread has stalled since then. */

@@ -17,6 +17,14 @@ public final class Capacity {
     /** More would stand empty, while the traders of a lost router found no room. */
     private static final int KEPT_MAX = 500;
 
+    /** A trader needs one connection for a stream, and one for requests. */
+    private static final int NEEDED_BY_EACH = 2;
+
+    /** Of the traders' places past the first thousand, one in this many is only for such needed connections. */
+    private static final int FOR_NEEDED = 8;
+
+    private static final int NEVER_KEPT = 1_000;
+
     private final Pool traders;
     private final Pool operators;
     private final PendingConnections pendingConnections;
@@ -35,7 +43,7 @@ public final class Capacity {
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
         int kept = Math.max(1, Math.min(KEPT_MAX, connectionsMax / KEPT));
         int shared = connectionsMax - 2 * kept;
-        traders = new Pool("connections", shared, Math.max(1, shared / 2));
+        traders = new Pool("connections", shared, Math.max(1, shared / 2), Math.max(0, shared - NEVER_KEPT) / FOR_NEEDED);
         operators = new Pool("operators' connections", kept, kept);
         pendingConnections = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
         this.patience = patience;
@@ -133,10 +141,17 @@ public final class Capacity {
         private final String what;
         private final int allMax;
         private final int eachMax;
+        private final int forNeeded;
         private final AtomicInteger taken = new AtomicInteger();
         private final Map<String, AtomicInteger> takenBy = new ConcurrentHashMap<>();
 
         public Pool(String what, int allMax, int eachMax) {
+            this(what, allMax, eachMax, 0);
+        }
+
+        /** @param forNeeded are kept from traders who have all that they need, since slow answers make each open more */
+        private Pool(String what, int allMax, int eachMax, int forNeeded) {
+            this.forNeeded = forNeeded;
             this.what = what;
             this.allMax = allMax;
             this.eachMax = eachMax;
@@ -145,8 +160,10 @@ public final class Capacity {
         /** Returns what gives the place back, or throws a {@link Refusal}. */
         Runnable take(String trader) {
             AtomicInteger own = takenBy.computeIfAbsent(trader, unused -> new AtomicInteger());
-            boolean tooMany = own.incrementAndGet() > eachMax;
-            boolean full = taken.incrementAndGet() > allMax;
+            int held = own.incrementAndGet();
+            int limit = held > NEEDED_BY_EACH ? allMax - forNeeded : allMax;
+            boolean tooMany = held > eachMax;
+            boolean full = taken.incrementAndGet() > limit;
             Runnable giveBack = () -> {
                 own.decrementAndGet();
                 taken.decrementAndGet();
@@ -157,7 +174,7 @@ public final class Capacity {
                         ? new Refusal(
                                 RefusalCode.TOO_MANY,
                                 "a trader may have at most " + eachMax + " " + what + " on one router")
-                        : new Refusal(RefusalCode.NO_CAPACITY, "this router is at its limit of " + allMax + " " + what);
+                        : new Refusal(RefusalCode.NO_CAPACITY, "this router is at its limit of " + limit + " " + what);
             }
             return giveBack;
         }

@@ -102,8 +102,7 @@ public final class HttpApi implements AutoCloseable {
                 return Future.succeededFuture();
             }));
         }
-        StatusCalls status = new StatusCalls(apiThreads.get(0), apiThreads, parts.local(), parts.metrics());
-        probes = new ProbeThread(parts.host(), status::checkReady, parts.metrics());
+        probes = new ProbeThread(parts, apiThreads);
     }
 
     /** Accepts no one until every loop listens, or the first loop would keep the whole crowd that was waiting. */

@@ -17,13 +17,11 @@ final class LastReady {
     static final long SLOW_NS = 30 * Time.MILLIS;
 
     private final LongSupplier nowNs;
-    private final long goodForNs;
     private @Nullable HttpAnswer ready;
     private long askedNs;
     private long busyUntilNs;
 
-    LastReady(LongSupplier nowNs, long goodForNs) {
-        this.goodForNs = goodForNs;
+    LastReady(LongSupplier nowNs) {
         this.nowNs = nowNs;
         busyUntilNs = nowNs.getAsLong();
     }
@@ -35,9 +33,9 @@ final class LastReady {
             ready = failure == null && found.status() == 200 ? found : null;
             askedNs = beganNs;
             long endedNs = nowNs.getAsLong();
-            busyUntilNs = endedNs - beganNs >= SLOW_NS ? endedNs + goodForNs : busyUntilNs;
+            busyUntilNs = endedNs - beganNs >= SLOW_NS ? endedNs + GOOD_FOR_NS : busyUntilNs;
         });
         boolean busy = hurry || beganNs - busyUntilNs < 0;
-        return busy && ready != null && beganNs - askedNs < goodForNs ? ready.now() : checked;
+        return busy && ready != null && beganNs - askedNs < GOOD_FOR_NS ? ready.now() : checked;
     }
 }

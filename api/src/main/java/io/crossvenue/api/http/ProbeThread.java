@@ -1,5 +1,8 @@
 package io.crossvenue.api.http;
 
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.core.RefusalCode;
+import java.util.List;
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.api.metrics.Metrics;
 import io.crossvenue.platform.Loop;
@@ -12,42 +15,42 @@ import java.util.function.Supplier;
 /**
  * The thread that answers repeated probes of {@code /v1/ready}. Clients leave a router whose probes go unanswered, and their
  * handshakes and repeats then slow the other routers down in turn. So a router that is only busy must never seem paused, and
- * its probes cannot wait for an API thread's turn. {@code journal/storms-of-moves.md} has the measurements.
+ * its probes cannot wait for an API thread's turn. It has a front of its own, because a thread that is far behind
+ * cannot tell whether the leaders are still in reach. {@code journal/storms-of-moves.md} has the measurements.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class ProbeThread {
-    /** A router whose checks have hung for this long stops answering, since its threads are stuck and not just busy. */
-    private static final long STUCK_NS = TimeUnit.SECONDS.toNanos(5);
+    /** A thread that has run no task for this long is stuck, and not just busy. */
+    private static final long STUCK_NS = TimeUnit.SECONDS.toNanos(10);
 
     final Loop loop;
     final EventLoop eventLoop;
     final ReadClock readClock;
 
-    private final Supplier<CompletableFuture<HttpAnswer>> check;
+    private final List<ApiThread> apiThreads;
+    private final StatusCalls status;
     private final LastReady lastReady;
     private final RequestTimes times;
     private CompletableFuture<HttpAnswer> newestCheck = HttpAnswer.empty(503).now();
+    private CompletableFuture<?> rollCall = CompletableFuture.completedFuture(true);
+    private long rollCallBeganNs;
 
-    /** @param check finds out whether the router is ready, and may end on any thread */
-    ProbeThread(RealHost host, Supplier<CompletableFuture<HttpAnswer>> check, Metrics metrics) {
-        this.check = check;
-        loop = host.newLoop("probes");
-        eventLoop = host.eventLoopOf(loop);
-        readClock = new ReadClock(loop, loop::wallMicros, host.newRandom());
-        lastReady = new LastReady(loop::nowNs, STUCK_NS);
-        times = new RequestTimes(metrics, StatusCalls.CHECK_READY);
+    ProbeThread(HttpApi.Parts parts, List<ApiThread> apiThreads) {
+        this.apiThreads = apiThreads;
+        eventLoop = parts.host().eventLoopOf(parts.host().newLoop("probes"));
+        ApiThread own = CompletableFuture.supplyAsync(() -> parts.apiThreads().apply(eventLoop), eventLoop).join();
+        loop = own.loop();
+        readClock = own.readClock();
+        status = new StatusCalls(own, apiThreads, parts.local(), parts.metrics());
+        lastReady = new LastReady(loop::nowNs);
+        times = new RequestTimes(parts.metrics(), StatusCalls.CHECK_READY);
     }
 
     /** Call it on the loop. If the check is slow, a router that was lately ready says so without waiting for it. */
     CompletableFuture<HttpAnswer> answer() {
         long beganNs = loop.nowNs();
         if (newestCheck.isDone()) {
-            newestCheck = check.get()
-                    .handleAsync(
-                            (found, failure) -> failure == null
-                                    ? found
-                                    : Problem.of(failure).answer(),
-                            loop);
+            newestCheck = check();
         }
         CompletableFuture<HttpAnswer> answer = newestCheck.copy();
         CompletableFuture<HttpAnswer> remembered = lastReady.answer(true, () -> newestCheck);
@@ -56,5 +59,17 @@ final class ProbeThread {
             patience.cancel();
             times.record(given.status(), loop.nowNs() - beganNs);
         });
+    }
+
+    private CompletableFuture<HttpAnswer> check() {
+        if (rollCall.isDone()) {
+            rollCallBeganNs = loop.nowNs();
+            rollCall = CompletableFuture.allOf(apiThreads.stream()
+                    .map(thread -> CompletableFuture.runAsync(() -> {}, thread.loop()))
+                    .toArray(CompletableFuture<?>[]::new));
+        }
+        return loop.nowNs() - rollCallBeganNs < STUCK_NS
+                ? status.checkReady().exceptionallyAsync(failure -> Problem.of(failure).answer(), loop)
+                : new Problem(RefusalCode.UNAVAILABLE, "one of this router's API threads is stuck").answer().now();
     }
 }

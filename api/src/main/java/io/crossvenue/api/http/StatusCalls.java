@@ -35,7 +35,7 @@ final class StatusCalls {
         this.allThreads = allThreads;
         this.local = local;
         this.metrics = metrics;
-        lastReady = new LastReady(apiThread.loop()::nowNs, LastReady.GOOD_FOR_NS);
+        lastReady = new LastReady(apiThread.loop()::nowNs);
     }
 
     CompletableFuture<HttpAnswer> status(HttpCall call) {
@@ -67,13 +67,8 @@ final class StatusCalls {
         return lastReady.answer(front.flooded() && front.ready(), this::checkReady);
     }
 
-    /** Any thread may call it, and it ends on this API thread. */
     CompletableFuture<HttpAnswer> checkReady() {
-        return local.replicas()
-                .thenCombineAsync(
-                        allServe(allThreads),
-                        (replicas, allServe) -> readiness(withRescueKeys(replicas), allServe),
-                        apiThread.loop());
+        return replicas().thenCombineAsync(allServe(allThreads), this::readiness, apiThread.loop());
     }
 
     private HttpAnswer readiness(List<Front.ReplicaView> replicas, boolean allServe) {
@@ -82,12 +77,12 @@ final class StatusCalls {
     }
 
     /**
-     * Each thread links to the leaders for itself, and the caller's next connection can land on any. A thread that is slow
-     * to say is only busy: calling that unready would move traders, and add their handshakes to the load.
+     * Each thread links to the leaders for itself, and the caller's next connection can land on any. A thread that is behind,
+     * or slow to say, is only busy: calling that unready would move traders, and add their handshakes to the load.
      */
     static CompletableFuture<Boolean> allServe(List<ApiThread> threads) {
         return threads.stream()
-                .map(thread -> CompletableFuture.supplyAsync(thread.front()::ready, thread.loop())
+                .map(thread -> CompletableFuture.supplyAsync(() -> thread.front().ready() || (thread.front().knowsKeys() && thread.readClock().isBehind()), thread.loop())
                         .completeOnTimeout(true, BUSY_THREAD_MILLIS, TimeUnit.MILLISECONDS))
                 .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
     }

@@ -107,6 +107,20 @@ class ConnectionRoomTest {
         assertThatThrownBy(() -> admit.accept(39_000)).hasMessageContaining("limit of 39000 connections");
     }
 
+    @Test
+    void tradersWithManyConnectionsLeaveRoomForTheStreamsOfThoseWhoMoveHere() {
+        Capacity capacity = Capacity.standard(10_000);
+        server = new TestServer(capacity);
+        EmbeddedChannel connection = new EmbeddedChannel();
+        IntConsumer admit = n -> capacity.admit(connection, new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET));
+
+        IntStream.range(0, 8_000).map(n -> n / 4).forEach(admit);
+
+        assertThatThrownBy(() -> admit.accept(0)).hasMessageContaining("limit of 8000 connections");
+        IntStream.range(0, 1_000).map(n -> 2_000 + n / 2).forEach(admit);
+        assertThatThrownBy(() -> admit.accept(3_000)).hasMessageContaining("limit of 9000 connections");
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

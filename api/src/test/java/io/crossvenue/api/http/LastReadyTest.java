@@ -10,7 +10,7 @@ class LastReadyTest {
     private static final HttpAnswer READY = HttpAnswer.text("ready\n");
 
     private long nowNs;
-    private final LastReady last = new LastReady(() -> nowNs, LastReady.GOOD_FOR_NS);
+    private final LastReady last = new LastReady(() -> nowNs);
     private final CompletableFuture<HttpAnswer> slowCheck = new CompletableFuture<>();
 
     @BeforeEach

@@ -12,6 +12,7 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -60,13 +61,19 @@ class ProbesTest {
         assertThat(ask(PROBE)).isEqualTo(200);
     }
 
-    @Test
-    void aRouterThatLosesItsLeadersSaysSo() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRouterThatLosesItsLeadersOrHasAStuckThreadSaysSo(boolean stuck) throws IOException {
         probeTwice(false, Capacity.standard(1_000));
-        server.front.ready = false;
+        if (stuck) {
+            beginLongTurn();
+        } else {
+            server.front.ready = false;
+        }
 
         int status;
         do {
+            LockSupport.parkNanos(10_000_000);
             status = ask(PROBE);
         } while (status == 200);
         assertThat(status).isEqualTo(503);

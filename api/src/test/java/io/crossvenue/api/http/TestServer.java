@@ -81,7 +81,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
     }
 
     private ApiThread apiThread(EventLoop loop) {
-        eventLoop = loop;
+        eventLoop = eventLoop == null ? loop : eventLoop;
         return new ApiThread(host.adopt(loop), front, host.newRandom());
     }
 
