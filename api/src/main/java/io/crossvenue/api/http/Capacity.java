@@ -43,7 +43,8 @@ public final class Capacity {
     Capacity(int connectionsMax, ConnectionWatch.Patience patience, Pool requests, Pool streams, Pool exports) {
         int kept = Math.max(1, Math.min(KEPT_MAX, connectionsMax / KEPT));
         int shared = connectionsMax - 2 * kept;
-        traders = new Pool("connections", shared, Math.max(1, shared / 2), Math.max(0, shared - NEVER_KEPT) / FOR_NEEDED);
+        traders =
+                new Pool("connections", shared, Math.max(1, shared / 2), Math.max(0, shared - NEVER_KEPT) / FOR_NEEDED);
         operators = new Pool("operators' connections", kept, kept);
         pendingConnections = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
         this.patience = patience;

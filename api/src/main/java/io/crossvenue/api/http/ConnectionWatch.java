@@ -195,6 +195,11 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     @Override
+    public Intake intake() {
+        return submits.intake;
+    }
+
+    @Override
     public void gone() {
         if (awaited != null) {
             PendingAnswer.abandon(awaited);

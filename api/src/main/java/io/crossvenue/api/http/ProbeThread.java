@@ -1,16 +1,13 @@
 package io.crossvenue.api.http;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.core.RefusalCode;
-import java.util.List;
 import io.crossvenue.api.ReadClock;
-import io.crossvenue.api.metrics.Metrics;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.Loop;
-import io.crossvenue.platform.real.RealHost;
 import io.netty.channel.EventLoop;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * The thread that answers repeated probes of {@code /v1/ready}. Clients leave a router whose probes go unanswered, and their
@@ -38,7 +35,8 @@ final class ProbeThread {
     ProbeThread(HttpApi.Parts parts, List<ApiThread> apiThreads) {
         this.apiThreads = apiThreads;
         eventLoop = parts.host().eventLoopOf(parts.host().newLoop("probes"));
-        ApiThread own = CompletableFuture.supplyAsync(() -> parts.apiThreads().apply(eventLoop), eventLoop).join();
+        ApiThread own = CompletableFuture.supplyAsync(() -> parts.apiThreads().apply(eventLoop), eventLoop)
+                .join();
         loop = own.loop();
         readClock = own.readClock();
         status = new StatusCalls(own, apiThreads, parts.local(), parts.metrics());
@@ -69,7 +67,10 @@ final class ProbeThread {
                     .toArray(CompletableFuture<?>[]::new));
         }
         return loop.nowNs() - rollCallBeganNs < STUCK_NS
-                ? status.checkReady().exceptionallyAsync(failure -> Problem.of(failure).answer(), loop)
-                : new Problem(RefusalCode.UNAVAILABLE, "one of this router's API threads is stuck").answer().now();
+                ? status.checkReady()
+                        .exceptionallyAsync(failure -> Problem.of(failure).answer(), loop)
+                : new Problem(RefusalCode.UNAVAILABLE, "one of this router's API threads is stuck")
+                        .answer()
+                        .now();
     }
 }

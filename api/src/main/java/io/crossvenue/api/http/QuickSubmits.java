@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * a flood. It takes only what the {@link RequestGate} would let straight through, and leaves every other case to that.
  */
 final class QuickSubmits {
+    /** Submits that go through the gate wait in it too. */
+    final Intake intake;
+
     private final ApiThread apiThread;
     private final Capacity.Pool requests;
     private final OrderCalls orders;
@@ -35,6 +38,7 @@ final class QuickSubmits {
         this.apiThread = apiThread;
         this.requests = requests;
         this.workers = workers;
+        intake = new Intake(apiThread.loop());
         orders = new OrderCalls(apiThread.front());
         times = new RequestTimes(metrics, OrderCalls.SUBMIT);
     }

@@ -70,13 +70,17 @@ final class RequestFeed {
     private final Deque<Decoded> decoded = new ArrayDeque<>();
     /** Of the bytes that are being decoded. */
     private ReadClock.@Nullable Span decoding;
-    /** Of the message that was passed on last. */
+    /** Of the message that was passed on last, or that waits for its turn. */
     private ReadClock.@Nullable Span passed;
 
     private boolean first = true;
     /** Those that the decoder has taken since it last gave anything. */
     private int undecodedLines;
 
+    /** The next request is in the {@link Intake}'s queue. */
+    private boolean queued;
+
+    private boolean itsTurn;
     private boolean inBody;
     private boolean answering;
     /** The size of an answer that has been written and is not yet in the socket; else negative. */
@@ -100,6 +104,8 @@ final class RequestFeed {
         boolean stuck(long bytes);
 
         void unstuck();
+
+        Intake intake();
 
         /** No answer will reach the client any more. */
         void gone();
@@ -245,9 +251,13 @@ final class RequestFeed {
 
     /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
     private boolean step(ChannelHandlerContext decoder) {
-        Decoded next = decoded.pollFirst();
+        Decoded next = decoded.peekFirst();
+        if (next != null && next.message instanceof HttpRequest head && Intake.isFor(head) && !mayBegin()) {
+            passed = next.span;
+            return false;
+        }
         if (next != null) {
-            pass(next);
+            pass(decoded.removeFirst());
             return true;
         }
         UnreadInput.Slice slice = input.next();
@@ -270,6 +280,20 @@ final class RequestFeed {
             decoded.addLast(new Decoded(HELD, slice.end()));
         }
         return true;
+    }
+
+    /** Of the submit that is next. If it must wait, the feeding goes on when its turn has come. */
+    private boolean mayBegin() {
+        if (itsTurn) {
+            itsTurn = false;
+            queued = false;
+        } else if (!queued) {
+            queued = !listener.intake().enter(() -> {
+                itsTurn = true;
+                feed();
+            });
+        }
+        return !queued;
     }
 
     private void pass(Decoded next) {

@@ -11,6 +11,7 @@ import io.crossvenue.router.front.Front;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,26 @@ class QuickSubmitsTest {
         answerBothWays(ORDER);
 
         assertThat(throughGate).containsExactly(true, false);
+    }
+
+    @Test
+    void aCrowdThatMustWaitForItsSlicesIsAnsweredEvenAfterClosingItsSendingSides() throws IOException {
+        CompletableFuture<Boolean> allSent = new CompletableFuture<>();
+        server.loop().execute(allSent::join);
+        List<Socket> crowd = new ArrayList<>();
+        while (crowd.size() < 10 * Intake.SLICE) {
+            Socket client = server.raw(submit(ORDER) + submit(ORDER));
+            client.shutdownOutput();
+            crowd.add(client);
+        }
+        allSent.complete(true);
+
+        for (Socket client : crowd) {
+            try (client) {
+                assertThat(new String(client.getInputStream().readAllBytes(), US_ASCII).split("HTTP/1.1 201 ", -1))
+                        .hasSize(3);
+            }
+        }
     }
 
     @Test

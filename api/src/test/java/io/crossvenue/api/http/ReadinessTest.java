@@ -3,8 +3,6 @@ package io.crossvenue.api.http;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.api.ApiThread;
-import io.crossvenue.api.ReadClock;
-import io.crossvenue.api.audit.AuditTrail;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import java.lang.reflect.InvocationHandler;
@@ -46,7 +44,12 @@ class ReadinessTest {
             }
             return method.getName().equals("nowNs") ? nowNs : null;
         });
-        return new ApiThread(loop, fake(Front.class, (self, method, args) -> ready || method.getName().equals("knowsKeys")), new Random(1));
+        return new ApiThread(
+                loop,
+                fake(
+                        Front.class,
+                        (self, method, args) -> ready || method.getName().equals("knowsKeys")),
+                new Random(1));
     }
 
     private static <T> T fake(Class<T> type, InvocationHandler handler) {

@@ -1,6 +1,5 @@
 package io.crossvenue.api.http;
 
-import io.netty.channel.EventLoop;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.crossvenue.api.ApiThread;
@@ -18,6 +17,7 @@ import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.replication.placement.Zones;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.router.venues.PullReport;
+import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -71,12 +71,7 @@ final class TestServer implements LocalRouter, AutoCloseable {
                 new Address("127.0.0.1", 0),
                 tls == null ? null : host.newTlsPort(tls),
                 1,
-                new HttpApi.Parts(
-                        host,
-                        this::apiThread,
-                        this,
-                        capacity,
-                        metrics));
+                new HttpApi.Parts(host, this::apiThread, this, capacity, metrics));
         api.open();
     }
 

@@ -158,7 +158,14 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Accepted> submit(OrderKey key, Terms terms, Timing timing) {
-        return one(shardOf(key.contract()), key.trader(), new Call.Submit(key, terms), timing);
+        // Only these are dated by their arrival at this router, and by nothing that their clients say.
+        boolean datedHere = timing.date().source() > 0 && timing.epoch() == null;
+        long waitedNs = datedHere ? Math.max(0, clockMicros() - timing.date().latestMicros()) * 1_000 : 0;
+        return on(
+                shardOf(key.contract()),
+                key.trader(),
+                client -> client.calls.call(
+                        key.trader(), new Call.Submit(key, terms), timing, waitedNs, ShardClient::accepted));
     }
 
     @Override

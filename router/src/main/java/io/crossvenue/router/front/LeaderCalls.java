@@ -50,16 +50,18 @@ final class LeaderCalls {
         final CallEnvelope envelope;
         final byte[] frame;
         final long sinceNs;
+        final long arrivedNs;
         final Function<Notice, T> result;
         final CompletableFuture<T> answer = new PendingAnswer<>(() -> abandon(this));
 
         /** Attempts that a leader may have acted on. */
         int unanswered;
 
-        Pending(CallEnvelope envelope, long sinceNs, Function<Notice, T> result) {
+        Pending(CallEnvelope envelope, long sinceNs, long waitedNs, Function<Notice, T> result) {
             this.envelope = envelope;
             frame = CallEncoder.encode(envelope);
             this.sinceNs = sinceNs;
+            arrivedNs = sinceNs - waitedNs;
             this.result = result;
         }
 
@@ -96,6 +98,11 @@ final class LeaderCalls {
     }
 
     <T> CompletableFuture<T> call(String by, Call call, Timing timing, Function<Notice, T> result) {
+        return call(by, call, timing, 0, result);
+    }
+
+    /** @param waitedNs for this thread, which shows an overload as any other wait does */
+    <T> CompletableFuture<T> call(String by, Call call, Timing timing, long waitedNs, Function<Notice, T> result) {
         long nowNs = loop.nowNs();
         CallEnvelope envelope = new CallEnvelope(
                 links.nextId(),
@@ -117,7 +124,7 @@ final class LeaderCalls {
                 turnAway(submit, refused::completeExceptionally);
                 return refused;
             }
-            sent = new Pending<>(envelope, nowNs, result);
+            sent = new Pending<>(envelope, nowNs, waitedNs, result);
         } catch (Refusal invalid) {
             return CompletableFuture.failedFuture(invalid);
         }
@@ -226,9 +233,9 @@ final class LeaderCalls {
         }
         long nowNs = loop.nowNs();
         if (madeOrder) {
-            throttle.taken(nowNs - call.sinceNs, submits, nowNs);
+            throttle.taken(nowNs - call.arrivedNs, submits, nowNs);
         } else {
-            throttle.madeNoOrder(nowNs - call.sinceNs, submits, nowNs);
+            throttle.madeNoOrder(nowNs - call.arrivedNs, submits, nowNs);
         }
     }
 

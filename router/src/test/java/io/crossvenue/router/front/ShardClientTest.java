@@ -20,6 +20,7 @@ import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.ReplicaStatus;
 import io.crossvenue.router.AnswerOptions;
+import io.crossvenue.router.archive.Finished;
 import io.crossvenue.router.call.Call;
 import io.crossvenue.router.call.CallEnvelope;
 import io.crossvenue.router.call.MessageLink;
@@ -32,15 +33,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import io.crossvenue.router.archive.Finished;
-import java.util.function.LongFunction;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-
 
 /** One front against three scripted replicas. Router 0 leads, and the front is on router 1 unless a test says otherwise. */
 class ShardClientTest {
@@ -246,7 +245,10 @@ class ShardClientTest {
     }
 
     private List<Long> submitsAtTheLeader() {
-        return leader.taken().stream().filter(each -> each.call() instanceof Call.Submit).map(CallEnvelope::id).toList();
+        return leader.taken().stream()
+                .filter(each -> each.call() instanceof Call.Submit)
+                .map(CallEnvelope::id)
+                .toList();
     }
 
     @Test
