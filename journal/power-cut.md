@@ -120,7 +120,7 @@ The new code is `bbedbe5a`, with the fix to the rehearsal from `0dd94db8`. `Head
 | New | 74, 79, 82 | 84, 89, 96 | 6.0, 5.0, 4.8 | 14, 10, 13 | 207, 53, 95 |
 
 ## Why it is slower
-**A cold leader takes its backlog more slowly than 0.4.0's did, and the backlog is then mistaken for a flood.** Neither is fixed. These runs are of `0ab3321b` with seed 92041, and each one on real processes had a clean audit.
+**A cold leader takes its backlog more slowly than 0.4.0's did, and the backlog is then mistaken for a flood.** The last two sections say what became of each. These runs are of `0ab3321b` with seed 92041, and each one on real processes had a clean audit.
 
 **No timer or routing rule holds it up by itself.** In the simulator, where computing takes no time, 95% of the `ioc` orders of the first half second after the restart ended within 104 ms, against 0.4.0's 192.
 
@@ -152,4 +152,41 @@ The new code is `bbedbe5a`, with the fix to the rehearsal from `0dd94db8`. `Head
 - **The compiler's options explain a part at most.** One run with 0.4.0's closed a quarter of the gap in the rate, which is within the spread of these runs.
 - **The rest of the leader's cost is not explained.** A profile of its first 8 s had only 134 samples: 31 in applying the log, 25 in venues' reports, 16 in routing and 11 in taking submits. The time for each acknowledgement also includes fixed work and repeats.
 
-The next step is to count the repeats that reach a cold leader, and profile it beside 0.4.0's. Once it is quick enough, a front should excuse a new leader's backlog, as `OrderQueue` does.
+## Telling the backlog from a flood
+We expected that a backlog drains and a flood grows, so that a front need only watch its queue. Logging each front through one real recovery showed otherwise.
+The busiest was offered 1,164 submits in its first 1.5 s, and then about 400 a second, repeats included. Its queue grew for 4 s, to 1,624, stood near 1,200 for two more, and only then drained.
+For those seconds it looked just like a front of `ten-desks`.
+
+| Option | Verdict |
+|---|---|
+| Call it a jam only while the queue grows | Not enough. This queue grew for twice as long as a front waits. |
+| Excuse every new leader's first seconds | Not built. A flood would go unchecked after each election, and so would a cold `ten-desks`. |
+| **Excuse three times the length of the outage, up to 10 s, if orders were waiting. Otherwise add the queue's growth to the pace.** | Chosen, as `JamDetector`. |
+
+A router that has just started assumes the longest outage. Counting growth replaces the special case for very slow answers: 550 orders a second are a jam if 125 are answered, and 700 are none if 900 are.
+The leader had the same fault, since it cut any queue of 1,500 that was 10 s old. It now bears one for as long as it loses a tenth in each 2 s.
+
+`FloodTest` restarts all routers under a slow path, and `OrderQueueTest` drains a backlog slowly. Both fail without the change. `JamDetectorTest` replays the front above.
+
+## The cold leader beside 0.4.0's
+These runs of `e92f8c9f` were a shorter `outage`: the kill came after 8 s of traffic, 15 s followed it, and resting orders lived 8 s at most. Two ran at a time, each on 16 of 32 AMD EPYC cores, with seeds 55111 to 55113.
+Every audit passed. The host withheld much of the processors' time from the first seed's runs, whose figures are in brackets.
+
+| Routers | First acknowledgement, s | Orders taken in seconds 6 to 8 | Normal, s |
+|---|---|---|---|
+| 0.4.0 | 5.1, 4.9, 4.7, 4.9 (7.1, 5.6) | 3,629, 4,145, 4,072, 4,081 | 11, 10, 9, 10 (never, 14) |
+| New | 5.6, 4.6, 5.2, 5.1 (7.3, 5.7) | 2,026, 2,667, 2,794, 2,914 | 14, 12, 12, 13 (never, twice) |
+| With 0.4.0's compiler options | 5.0, 5.0 (5.5) | 2,798, 3,185 | 11, 11 (13) |
+| With only its reports every 2^17 calls | 5.4, 5.3 (7.4) | 2,098, 2,828 | 14, 13 (never) |
+| With six compilers | 5.4, 5.9 (6.3) | 2,181, 1,769 | 12, 13 (never) |
+| With the quick compiler alone | 4.3, 4.5 (4.7) | 3,195, 3,051 | 12, 14 (12) |
+
+**Seventeen of the new code's 18 runs had no 429 or 410.** The other was the most disturbed. Its leader took 490 to 620 orders a second while 667 kept coming, and about 5,400 were refused. 0.4.0 ran beside it, and gave 368 a 429.
+The other refusals were of orders whose own `expireAt` had passed, and up to 108 with a 503.
+
+**The recovery is still about 3 s slower than 0.4.0's, and the compiler's options explain about two of them.** Rare reports alone gain nothing, which points at [leaving out rare branches](compiling.md#the-defaults-again).
+A backlog takes branches that the replay never did, and the code that lacks them is thrown away. In one profile of each, the leader's thread spent 13% of seconds 1 to 5 of its term in the interpreter, against 6% for 0.4.0 and 7% with its options.
+The options were kept, since with 0.4.0's a cold `order-path` had refused nine times as many orders. `PerMethodTrapLimit=1`, which should throw each method away less often, was not tried.
+
+The rest has no large part. Positions take about 3% of the thread. The rehearsal is not to blame: in the leader's first 5 s it worked less than 0.4.0's did.
+A slower start also feeds itself, since clients repeat an order that has had no answer for 6 s. The profiled runs had 2,600 such repeats, against 0.4.0's 400.
