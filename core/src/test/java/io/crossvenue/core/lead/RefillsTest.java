@@ -15,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An immediate order takes all that A offers at 0.50, and wants more. */
 class RefillsTest {
@@ -167,6 +168,38 @@ class RefillsTest {
 
         assertThat(lifeMillis(sweep(5_000, 6_000, 5_500))).isEqualTo(20);
         assertThat(lifeMillis(sweep(50_000, 300_000, 5_200))).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 2})
+    void aSmallOrderThatComesJustAfterItStaysForARefill(long found) {
+        lifeMillis(sweep(500, 500, 5_200));
+        shard.waitMillis(100);
+        shard.a.asks(5_000, found);
+        long order = shard.submit(terms(Side.BUY, 100, 5_200, TimeInForce.IOC));
+        if (found > 0) {
+            shard.a.asks(5_000, 0);
+            fillsAndTheFeedShowsIt();
+        }
+        shard.waitMillis(10);
+
+        shard.a.asks(5_000, 500);
+        shard.waitMillis(5);
+
+        assertThat(shard.order(order).reserved()).isEqualTo(100_00);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 5200, 0, 50", "600, 5200, 0, 0", "100, 4900, 0, 0", "100, 5200, 300, 0"})
+    void thatOrderStaysOneTripAndOnlyForRecentTakesThatItWouldWant(
+            long afterMillis, int limit, int payForSpeed, long millis) {
+        shard.change(new DeskChange.PutTraders(
+                List.of(shard.ledger.desk().trader("T").withPayForSpeed(payForSpeed))));
+        lifeMillis(sweep(500, 500, 5_200));
+        shard.waitMillis(afterMillis);
+
+        assertThat(lifeMillis(shard.submit(terms(Side.BUY, 100, limit, TimeInForce.IOC))))
+                .isEqualTo(millis);
     }
 
     @Test

@@ -53,13 +53,15 @@ class RoutingTest {
         shard.waitMillis(1);
 
         shard.a.reports(FILLED, 100, fill("x", 100));
-        long tooEarly = shard.buy(IOC);
+        long early = shard.buy(IOC);
         shard.waitMillis(5);
+        assertThat(shard.order(early).children()).isEmpty();
+
         shard.a.feedCatchesUp();
         long afterRefill = shard.buy(IOC);
 
-        assertThat(shard.order(tooEarly).children()).isEmpty();
-        assertThat(shard.order(afterRefill).children()).hasSize(1);
+        assertThat(shard.order(early).children()).hasSize(1);
+        assertThat(shard.order(afterRefill).children()).isEmpty();
     }
 
     @Test

@@ -24,6 +24,8 @@ public final class OrderWork {
     /** Set while the order waits for size, or has gone to a far venue for it. */
     @Nullable
     RunningPrice market;
+    /** The best of the {@link RecentTakes} on its side when it arrived. */
+    long takenBeforeMicros = RecentTakes.NONE;
 
     /** Set while its resting child is coming back to take size elsewhere. */
     Moves.@Nullable Move move;

@@ -51,11 +51,15 @@ final class Refills {
     /** A first child that found next to nothing must not make a market seem to refill without end. */
     private static final double RETURNS_MAX = 8;
 
+    /** If less than this share of taken size comes back, no order waits for what its colleagues took. */
+    private static final double RETURNS_AWAITED = 0.1;
+
     /** Other firms may take a small piece that is held for longer. */
     private static final long GAP_MAX_NS = HORIZON_NS / 10;
 
     private final Proposals proposals;
     private final Liquidity liquidity;
+    private final RecentTakes recent = new RecentTakes(HORIZON_NS / 1_000);
 
     /** How many times taken size has come back within the horizon. A new leader assumes twice. */
     private double returns = 2;
@@ -76,7 +80,8 @@ final class Refills {
     }
 
     private long worthLeftNs(Order order, Taker taker) {
-        return waitNs(order, taker) - taker.work().ageNs(taker.nowNs());
+        long turnNs = awaitsItsTurn(order, taker) && mayTrade(order) ? Math.min(HORIZON_NS, fewTripsNs(order)) : 0;
+        return Math.max(turnNs, forOwnTakesNs(order, taker)) - taker.work().ageNs(taker.nowNs());
     }
 
     /** How long the order will probably last anyway, for the children that it has out. */
@@ -90,15 +95,30 @@ final class Refills {
         return ns;
     }
 
-    private long waitNs(Order order, Taker taker) {
-        if (liquidity.books(order).stream().noneMatch(book -> liquidity.ready(book) || liquidity.expected(book))) {
+    private boolean mayTrade(Order order) {
+        return liquidity.books(order).stream().anyMatch(book -> liquidity.ready(book) || liquidity.expected(book));
+    }
+
+    /**
+     * Earlier orders are served first, so one that comes just after them finds the books emptier than they usually are.
+     * What it found then says little of what it can win, and it stays for a round trip however small it is.
+     */
+    private boolean awaitsItsTurn(Order order, Taker taker) {
+        Terms terms = order.terms();
+        long dearest = terms.yesSide().cost(terms.yesLimit()) - PayForSpeed.price(proposals, taker);
+        if (returns >= RETURNS_AWAITED && taker.work().takenBeforeMicros <= dearest * Dollars.MICROS_PER_PRICE_UNIT) {
+            return true;
+        }
+        // Other orders have claimed all that there is, and that trip will tell whether they get it.
+        return order.filled() == 0
+                && liquidity.books(order).stream()
+                        .anyMatch(book -> liquidity.own(book).takingSize(terms.yesSide()) > 0);
+    }
+
+    /** How long the order waits for the size that it has taken itself. */
+    private long forOwnTakesNs(Order order, Taker taker) {
+        if (order.filled() == 0 || !mayTrade(order)) {
             return 0;
-        } else if (order.filled() == 0) {
-            // Other orders have just claimed all that there is, and a few trips will tell whether they get it.
-            boolean contested = liquidity.books(order).stream()
-                    .anyMatch(
-                            book -> liquidity.own(book).takingSize(order.terms().yesSide()) > 0);
-            return contested ? Math.min(HORIZON_NS, fewTripsNs(order)) : 0;
         }
         // What has come back counts too, so an order goes on for longer where it is being served.
         long winnable = Math.min(order.terms().size() - depth(order), (long) (returns * (double) order.filled()));
@@ -149,7 +169,9 @@ final class Refills {
         if (plan.steps.isEmpty() || order.children().isEmpty() || Offer.size(plan.legs()) >= taker.size()) {
             return plan.steps;
         } else if (!overdue(order, taker, plan)) {
-            long staysNs = OrderWork.patient(order.terms()) ? taker.time().waitNs() : worthLeftNs(order, taker);
+            long staysNs = OrderWork.patient(order.terms())
+                    ? taker.time().waitNs()
+                    : forOwnTakesNs(order, taker) - taker.work().ageNs(taker.nowNs());
             long gapNs = Math.min(GAP_MAX_NS, fewTripsNs(order));
             return SmallPieces.gather(order, plan, proposals.atMicros(), gapNs, staysNs);
         }
@@ -174,9 +196,18 @@ final class Refills {
         return legs.stream().flatMap(leg -> leg.levels().stream()).allMatch(taker.work().misses::hasEmptied);
     }
 
+    /** Call it before a new order is first planned. */
+    void arrived(Order order, OrderWork work) {
+        if (order.terms().immediate()) {
+            work.takenBeforeMicros = recent.bestCostMicros(ContractSide.of(order), proposals.atMicros());
+        }
+    }
+
     /** Call it once a child has claimed the leg. */
     void claimed(Order order, OrderWork work, Offer leg) {
         Terms terms = order.terms();
+        int best = terms.outcome().price(leg.levels().get(0).price(), Outcome.YES);
+        recent.add(ContractSide.of(order), liquidity.netCost(leg.book(), terms.yesSide(), best), proposals.atMicros());
         for (Level level : leg.levels()) {
             int price = terms.outcome().price(level.price(), Outcome.YES);
             long shown = leg.book().side(terms.yesSide().opposite()).sizeAt(price);

@@ -131,6 +131,7 @@ public final class Routing implements Decisions.Decider {
     public void arrive(long number, TakingPlan surveyed) {
         OrderWork work = scheduler.workOf(proposals.order(number));
         caps.arrived(proposals.order(number));
+        refills.arrived(proposals.order(number), work);
         work.arrival = surveyed;
         decide(number);
         work.arrival = null;

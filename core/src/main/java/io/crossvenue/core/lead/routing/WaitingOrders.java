@@ -3,7 +3,6 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.order.Order;
-import io.crossvenue.core.order.Side;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -43,12 +42,6 @@ final class WaitingOrders {
     private final Map<Long, Ticket> tickets = new LinkedHashMap<>();
 
     private boolean lookIsDue;
-
-    private record ContractSide(String contract, Side side) {
-        static ContractSide of(Order order) {
-            return new ContractSide(order.key().contract(), order.terms().yesSide());
-        }
-    }
 
     /** What a line waits for. A venue's messages are shared by all contracts, so its line has no queue and no price. */
     private record Line(PlanStep.Reason reason, @Nullable ContractSide queue, String venue, int price) {}
@@ -117,7 +110,7 @@ final class WaitingOrders {
 
     private List<Line> join(Order order, List<PlanStep.Wait> waits) {
         ContractSide key = ContractSide.of(order);
-        queues.computeIfAbsent(key, first -> new SideQueue(liquidity, key.contract, key.side))
+        queues.computeIfAbsent(key, first -> new SideQueue(liquidity, key.contract(), key.side()))
                 .join(order, waits);
         List<Line> joined = new ArrayList<>(2);
         for (PlanStep.Wait wait : waits) {

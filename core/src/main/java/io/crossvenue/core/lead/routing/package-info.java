@@ -23,8 +23,9 @@
  * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
  * trips if they take longer. Twice the win is worth four times the wait, but it gives up once it has sent no child
  * for those 500 ms or ten trips, or none of its venues can trade. The leader learns from earlier orders what
- * they are worth, and how quickly size comes back. An order that finds all the size claimed waits for a few round
- * trips. While a far venue has yet to answer, any order takes what comes back on nearer ones.
+ * they are worth, and how quickly size comes back. However little it can win, an order lasts for one round trip of its
+ * slower venues if it finds all the size claimed, or if the desk took size within its limit in the 500 ms before it
+ * came. While a far venue has yet to answer, any order takes what comes back on nearer ones.
  *
  * <p>An order that goes on anyway holds a refill of under a fifth of what it lacks, until a few round trips after its last
  * child to that venue, or 50 ms. One child then takes several pieces.
