@@ -77,7 +77,8 @@
  * <ul>
  *   <li>Without shard 0, a session may have 4,000 unanswered orders and replacements on other shards. If the refusal of
  *       one more cannot be saved, it gets no answer, and a Logout follows once shard 0 is in reach.
- *   <li>Cancels are never refused. With 10,000 unanswered, the router stops reading for a while.
+ *   <li>Cancels are never refused. With 10,000 unanswered, the router stops reading for a while. Messages that
+ *       it has yet to read renew no lease.
  *   <li>The router keeps 64 KiB of reports for a ResendRequest. If more are asked for, it logs the session out, and the
  *       next Logon recovers them.
  *   <li>An engine that makes no progress on a ResendRequest for 10 s is logged out.

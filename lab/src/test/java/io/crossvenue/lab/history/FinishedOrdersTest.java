@@ -12,6 +12,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
@@ -433,6 +434,24 @@ class FinishedOrdersTest {
 
         assertThat(page.orders()).containsExactly(justFinished);
         assertThat(routers.count(RouterEvent.ARCHIVE_CHECK_REPEATED)).isPositive();
+    }
+
+    @Test
+    void aSlowSearchHoldsUpNoTradersList() {
+        routers = Routers.trading(1);
+        Routers.Node leader = routers.leader();
+        Order finished = routers.trade("old", 1);
+        routers.runFor(5_000);
+        OrderFilter byId = new OrderFilter("", "", "old", "", List.of(), 0, Long.MAX_VALUE);
+
+        leader.faults.nextReadMillis = 2_000;
+        CompletableFuture<Front.Page> search = leader.send(front -> front.findOrders("", byId, Cursor.START, 10));
+        routers.runFor(100);
+        Front.Page own = routers.result(leader.send(front -> front.orders("ann", false, Cursor.START, 10)));
+
+        assertThat(own.orders()).containsExactly(finished);
+        assertThat(search).isNotDone();
+        assertThat(routers.result(search).orders()).containsExactly(finished);
     }
 
     @Test

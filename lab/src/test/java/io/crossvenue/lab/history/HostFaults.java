@@ -40,7 +40,7 @@ final class HostFaults {
             Object worker = method.getName().equals("newWorker") ? arguments[0] : "";
             if (result instanceof Network network) {
                 return withCuttableDials(network);
-            } else if (worker.equals("archive-read-0")) {
+            } else if (worker.equals("archive-read-0") || worker.equals("archive-search-0")) {
                 return slowable((Executor) result);
             }
             return worker.equals("archive-write-0") ? stallable((Executor) result) : result;

@@ -73,6 +73,8 @@ public interface Archive {
     enum Urgency {
         /** One order or holding, for which a submit, an amendment or a cancel waits. */
         ORDER_PATH,
+        /** A step of a search or a report, which can keep a thread busy for seconds. */
+        SEARCH,
         /** Everything else, such as a list, which can take milliseconds. */
         BACKGROUND
     }

@@ -4,11 +4,12 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.router.ArchiveOptions;
+import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** A shard's store and its threads: one writes, and two read. Every call and callback is on the shard's loop. */
+/** A shard's store and its threads: one writes, and three read. Every call and callback is on the shard's loop. */
 final class StoreWorkers {
     /** Many times what indexing or a removal takes. */
     private static final long STALLED_NS = 10_000 * Time.MILLIS;
@@ -18,6 +19,7 @@ final class StoreWorkers {
     private final ArchiveOptions options;
     private final WorkQueue writer;
     private final WorkQueue orderPath;
+    private final WorkQueue searches;
     private final WorkQueue background;
     private volatile OrderStore store;
     private boolean swapping;
@@ -55,6 +57,7 @@ final class StoreWorkers {
         writer = new WorkQueue(folder.newWorker("archive-write-" + shard));
         orderPath = new WorkQueue(folder.newWorker("archive-check-" + shard));
         background = new WorkQueue(folder.newWorker("archive-read-" + shard));
+        searches = new WorkQueue(folder.newWorker("archive-search-" + shard));
     }
 
     ArchivePosition position() {
@@ -88,7 +91,11 @@ final class StoreWorkers {
 
     /** Returns false, and does nothing, if too many are waiting or the store is being replaced. */
     <T> boolean read(Archive.Urgency urgency, Function<? super OrderStore, T> read, Consumer<T> then) {
-        WorkQueue queue = urgency == Archive.Urgency.ORDER_PATH ? orderPath : background;
+        WorkQueue queue = switch (urgency) {
+            case ORDER_PATH -> orderPath;
+            case SEARCH -> searches;
+            case BACKGROUND -> background;
+        };
         if (swapping || queue.waiting >= options.readsMax()) {
             return false;
         }
@@ -115,17 +122,21 @@ final class StoreWorkers {
         after(writer.worker, prepare, () -> {
             swapping = true;
             // No read may be under way when the store closes.
-            after(
-                    orderPath.worker,
-                    () -> {},
-                    () -> after(
-                            background.worker,
-                            () -> {},
-                            () -> after(writer.worker, swap, () -> {
-                                swapping = false;
-                                then.run();
-                            })));
+            afterReads(
+                    List.of(orderPath, searches, background),
+                    () -> after(writer.worker, swap, () -> {
+                        swapping = false;
+                        then.run();
+                    }));
         });
+    }
+
+    private void afterReads(List<WorkQueue> queues, Runnable then) {
+        if (queues.isEmpty()) {
+            then.run();
+        } else {
+            after(queues.get(0).worker, () -> {}, () -> afterReads(queues.subList(1, queues.size()), then));
+        }
     }
 
     private <T> void run(Executor worker, Function<? super OrderStore, T> work, Consumer<T> then) {

@@ -39,7 +39,7 @@ public final class ReplicaReads {
     private final CommittedLedger committed;
     private final Function<String, BookCopy> books;
     private final Executor sliced;
-    private final ArchiveReader archive;
+    private final OrderLists.Stored searched;
     private final StreamFollowers followers = new StreamFollowers();
     private final OrderLists lists;
     private final Map<Class<?>, BiConsumer<Caller, Call>> handlers = new HashMap<>();
@@ -62,15 +62,15 @@ public final class ReplicaReads {
         this.sliced = sliced;
         this.committed = committed;
         this.books = books;
-        this.archive = new ArchiveReader(
-                host,
-                archive,
-                Archive.Urgency.BACKGROUND,
-                committed::evictedThrough,
-                committed::history,
-                loop::schedule);
+        Function<Archive.Urgency, OrderLists.Stored> stored = urgency -> new StoredReads(new ArchiveReader(
+                host, archive, urgency, committed::evictedThrough, committed::history, loop::schedule));
+        searched = stored.apply(Archive.Urgency.SEARCH);
         lists = new OrderLists(
-                host, committed, followers, this::readArchive, () -> loop.wallMicros() - retentionMillis * 1_000);
+                host,
+                committed,
+                followers,
+                stored.apply(Archive.Urgency.BACKGROUND),
+                () -> loop.wallMicros() - retentionMillis * 1_000);
     }
 
     /** Says who answers a kind of read. The handler may throw a {@link Refusal}. */
@@ -153,9 +153,9 @@ public final class ReplicaReads {
         } else if (query instanceof Call.Newest newest) {
             lists.newest(caller, newest);
         } else if (query instanceof Call.Find find) {
-            new FilteredList(committed, this::readArchive, caller, find).searchBelow(find.beforeNumber());
+            new FilteredList(committed, searched, caller, find).searchBelow(find.beforeNumber());
         } else if (query instanceof Call.TallyExecution tally) {
-            new ExecutionReads(committed, this::readArchive).tally(caller, tally);
+            new ExecutionReads(committed, searched).tally(caller, tally);
         } else if (query instanceof Call.Finished finished) {
             lists.finished(caller, finished);
         } else {
@@ -170,18 +170,27 @@ public final class ReplicaReads {
         return merged;
     }
 
-    private <T> void readArchive(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
-        archive.read(
-                read,
-                () -> !caller.gone(),
-                (found, through) -> attempt(caller, () -> {
-                    try {
-                        then.accept(found);
-                    } catch (Refusal refusal) {
-                        throw committed.history().doubting(refusal);
-                    }
-                }),
-                caller::refuse);
+    private final class StoredReads implements OrderLists.Stored {
+        private final ArchiveReader archive;
+
+        StoredReads(ArchiveReader archive) {
+            this.archive = archive;
+        }
+
+        @Override
+        public <T> void read(Caller caller, Function<FinishedOrders, T> read, Consumer<T> then) {
+            archive.read(
+                    read,
+                    () -> !caller.gone(),
+                    (found, through) -> attempt(caller, () -> {
+                        try {
+                            then.accept(found);
+                        } catch (Refusal refusal) {
+                            throw committed.history().doubting(refusal);
+                        }
+                    }),
+                    caller::refuse);
+        }
     }
 
     private static Call.Read read(Caller caller) {
