@@ -28,6 +28,15 @@ public final class ClusterProcess {
     private boolean paused;
     private boolean retired;
 
+    /** A process has ended because another program had one of its ports. */
+    static final class PortTakenException extends IllegalStateException {
+        private static final long serialVersionUID = 1;
+
+        PortTakenException(String message) {
+            super(message);
+        }
+    }
+
     /** Its output goes to the log, unless it is {@code piped} for us to read. */
     ClusterProcess(String name, List<String> command, Path log, boolean piped) {
         this.piped = piped;
@@ -149,8 +158,11 @@ public final class ClusterProcess {
                     .lines()
                     .toList();
             List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
-            return new IllegalStateException(name + " exited with code "
-                    + process().onExit().join().exitValue() + ". The end of " + log + ":\n" + String.join("\n", tail));
+            String story = name + " exited with code " + process().onExit().join().exitValue() + ". The end of " + log
+                    + ":\n" + String.join("\n", tail);
+            return story.contains("Address already in use")
+                    ? new PortTakenException(story)
+                    : new IllegalStateException(story);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

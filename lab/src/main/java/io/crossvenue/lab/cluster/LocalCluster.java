@@ -29,6 +29,7 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration STOP_WITHIN = Duration.ofSeconds(5);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final long STATUS_WITHIN_MS = 1_000;
+    private static final int LAUNCHES_MAX = 3;
 
     private final Scenario scenario;
     private final Jvms jvms;
@@ -55,8 +56,19 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     void start(long pricesStartMicros) throws IOException {
-        launch(pricesStartMicros);
-        awaitReady();
+        for (int launches = 1; ; launches++) {
+            launch(pricesStartMicros);
+            try {
+                awaitReady();
+                break;
+            } catch (ClusterProcess.PortTakenException taken) {
+                // A port cannot be handed to a process, so any program may take it between our choice and its use.
+                if (launches == LAUNCHES_MAX) {
+                    throw taken;
+                }
+                forgetProcesses();
+            }
+        }
         synchronized (this) {
             checkOpen();
             Folders.writePrivately(
@@ -83,6 +95,12 @@ public final class LocalCluster implements AutoCloseable {
         }
         venues.forEach(ClusterProcess::start);
         routers.forEach(ClusterProcess::start);
+    }
+
+    private synchronized void forgetProcesses() {
+        ClusterProcess.retire(processes(), STOP_WITHIN);
+        routers.clear();
+        venues.clear();
     }
 
     synchronized ClusterProcess startLoad(String name, List<String> arguments) {

@@ -10,8 +10,9 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Free loopback ports that stay ours while their process is down. They lie below the range that outgoing connections
- * draw from, in blocks whose first port is held as a sign to other clusters on this machine.
+ * Chooses free loopback ports that no outgoing connection and no other cluster on this machine will take. They lie below
+ * the range that connections draw from, in blocks whose first port is held as a sign. Another program can still take one,
+ * and {@link LocalCluster} then starts again on others.
  */
 final class Ports implements Addresses, AutoCloseable {
     private static final String LOOPBACK = "127.0.0.1";
@@ -29,7 +30,6 @@ final class Ports implements Addresses, AutoCloseable {
 
     /** Tries the same ports first whenever it is given the same {@code hint}. */
     Ports(Object hint) {
-
         block = Math.floorMod(hint.hashCode(), BLOCKS);
     }
 
