@@ -31,12 +31,15 @@ final class BystanderCommand implements Callable<Integer> {
     Path dir;
 
     @Mixin
+    ScenarioOptions changes;
+
+    @Mixin
     LabOptions options;
 
     @Override
     public Integer call() throws IOException {
         Refusal.require(Files.notExists(dir), dir + " exists already");
-        Scenario scenario = ScenarioFile.read(file, options.sets());
+        Scenario scenario = ScenarioFile.read(file, changes.sets());
         Refusal.require(!scenario.cluster().tls(), "a bystander is timed without TLS; add --set cluster.tls=false");
         Refusal.require(
                 scenario.traders() >= 30 && scenario.contracts() >= 30,

@@ -46,6 +46,9 @@ final class CallsCommand implements Callable<Integer> {
     Path launcher;
 
     @Mixin
+    ScenarioOptions changes;
+
+    @Mixin
     LabOptions options;
 
     @Override
@@ -54,7 +57,7 @@ final class CallsCommand implements Callable<Integer> {
         Refusal.require(rounds >= 1 && rounds <= 100_000, "--rounds must be from 1 to 100000");
         Refusal.require(Files.isExecutable(launcher), launcher + " cannot be run; name the command with --launcher");
         Refusal.require(Files.notExists(dir), dir + " exists already");
-        Scenario scenario = ScenarioFile.read(file, options.sets());
+        Scenario scenario = ScenarioFile.read(file, changes.sets());
         Refusal.require(!scenario.cluster().tls(), "calls are timed without TLS; add --set cluster.tls=false");
         PrintWriter out = spec.commandLine().getOut();
         try (LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(scenario), true)) {

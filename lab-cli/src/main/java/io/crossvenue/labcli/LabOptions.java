@@ -7,16 +7,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** The options of the commands that start a local cluster. */
+/** How the commands that start a local cluster run its JVMs. */
 final class LabOptions {
     private static final int FEW_CORES = 4;
     private static final int LIGHT_UPDATES_PER_SEC = 20_000;
-
-    @Mixin
-    ScenarioOptions scenario = new ScenarioOptions();
 
     @Option(names = "--router-heap", paramLabel = "SIZE", description = "Each router's heap, such as 4g. Default: 2g.")
     @Nullable
@@ -45,10 +41,6 @@ final class LabOptions {
                     "Start small JVMs that compile little. Default: only for a light market on four cores or fewer.")
     @Nullable
     Boolean frugal;
-
-    List<String> sets() {
-        return scenario.sets();
-    }
 
     Jvms jvms(Scenario played) {
         if (routerCores < 0) {

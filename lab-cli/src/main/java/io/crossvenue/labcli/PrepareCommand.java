@@ -2,18 +2,15 @@ package io.crossvenue.labcli;
 
 import io.crossvenue.lab.cluster.SpreadCluster;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.lab.scenario.ScenarioFile;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @SuppressWarnings("NullAway.Init")
@@ -24,8 +21,8 @@ final class PrepareCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Parameters(paramLabel = "F", description = "The scenario, in YAML or JSON.")
-    Path file;
+    @Mixin
+    ScenarioArgument named;
 
     @Option(
             names = "--out",
@@ -51,14 +48,9 @@ final class PrepareCommand implements Callable<Integer> {
             description = "Each process gets three ports, counted from here. Default: 8100.")
     int firstPort = 8100;
 
-    @Mixin
-    ScenarioOptions options;
-
     @Override
     public Integer call() throws IOException {
-        List<String> sets = new ArrayList<>(List.of("cluster.tls=true"));
-        sets.addAll(options.sets());
-        Scenario scenario = ScenarioFile.read(file, sets);
+        Scenario scenario = named.read("cluster.tls=true");
         List<SpreadCluster.Start> starts = new SpreadCluster(scenario, routerHosts, venueHosts, firstPort).writeTo(dir);
         PrintWriter out = spec.commandLine().getOut();
         out.println("Copy " + dir.toAbsolutePath().normalize()

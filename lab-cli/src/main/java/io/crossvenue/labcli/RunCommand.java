@@ -6,7 +6,6 @@ import io.crossvenue.lab.audit.Report;
 import io.crossvenue.lab.cluster.LocalCluster;
 import io.crossvenue.lab.cluster.ScenarioRun;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.server.Lifetime;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -17,7 +16,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @SuppressWarnings("NullAway.Init")
@@ -28,8 +26,8 @@ final class RunCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Parameters(paramLabel = "F", description = "The scenario, in YAML or JSON.")
-    Path file;
+    @Mixin
+    ScenarioArgument named;
 
     @Option(
             names = "--out",
@@ -51,7 +49,7 @@ final class RunCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         PrintWriter out = spec.commandLine().getOut();
-        Scenario scenario = ScenarioFile.read(file, options.sets());
+        Scenario scenario = named.read();
         try (LocalCluster cluster = new LocalCluster(scenario, dir, options.jvms(scenario), true)) {
             Lifetime.atExit(cluster::close);
             ScenarioRun run = new ScenarioRun(cluster, out::println);

@@ -6,7 +6,6 @@ import io.crossvenue.lab.cluster.Folders;
 import io.crossvenue.lab.policy.Baseline;
 import io.crossvenue.lab.policy.Policy;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.lab.scenario.ScenarioFile;
 import io.crossvenue.lab.sim.Campaign;
 import io.crossvenue.lab.sim.Setup;
 import io.crossvenue.lab.sim.SetupGenerator;
@@ -17,6 +16,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import io.crossvenue.platform.ShellWords;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,7 +30,6 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
 @SuppressWarnings("NullAway.Init")
@@ -45,8 +44,8 @@ final class SimCommand implements Callable<Integer> {
     @Spec
     CommandSpec spec;
 
-    @Parameters(paramLabel = "F", description = "The scenario file.")
-    Path file;
+    @Mixin
+    ScenarioArgument named;
 
     @Option(
             names = "--out",
@@ -73,12 +72,9 @@ final class SimCommand implements Callable<Integer> {
             description = "How many seeds run at once. Default: one for each core.")
     int threads = Runtime.getRuntime().availableProcessors();
 
-    @Mixin
-    ScenarioOptions changes;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
-        Scenario scenario = ScenarioFile.read(file, changes.sets());
+        Scenario scenario = named.read();
         Policy chosen = Baseline.named(policy);
         if (threads < 1) {
             throw new IllegalArgumentException("--threads must be at least 1");
@@ -151,13 +147,13 @@ final class SimCommand implements Callable<Integer> {
 
     private String replayCommand(long seed) {
         List<String> words =
-                new ArrayList<>(List.of("./crossvenue", "sim", file.toString(), "--seeds", seed + ".." + seed));
+                new ArrayList<>(List.of("./crossvenue", "sim", named.file.toString(), "--seeds", seed + ".." + seed));
         if (!policy.equals(Baseline.STANDARD_NAME)) {
             words.addAll(List.of("--policy", policy));
         }
-        changes.sets().forEach(set -> words.addAll(List.of("--set", set)));
+        named.changes.sets().forEach(set -> words.addAll(List.of("--set", set)));
         return words.stream()
-                .map(word -> word.matches("[\\w./=-]+") ? word : "'" + word.replace("'", "'\\''") + "'")
+                .map(ShellWords::quoted)
                 .collect(Collectors.joining(" "));
     }
 

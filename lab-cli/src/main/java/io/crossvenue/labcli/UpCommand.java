@@ -40,6 +40,9 @@ final class UpCommand implements Callable<Integer> {
     Path dir;
 
     @Mixin
+    ScenarioOptions changes;
+
+    @Mixin
     LabOptions options;
 
     private volatile boolean failed;
@@ -75,7 +78,7 @@ final class UpCommand implements Callable<Integer> {
     private Scenario scenario() {
         Path saved = dir.resolve(ClusterFolder.SCENARIO);
         return file == null && !Files.exists(saved)
-                ? ScenarioFile.parse(Packaged.text("scenarios/small.yaml"), "small.yaml", options.sets())
-                : ScenarioFile.read(file == null ? saved : file, options.sets());
+                ? ScenarioFile.parse(Packaged.text("scenarios/small.yaml"), "small.yaml", changes.sets())
+                : ScenarioFile.read(file == null ? saved : file, changes.sets());
     }
 }

@@ -1,9 +1,13 @@
 package io.crossvenue.lab.cluster;
 
+import static io.crossvenue.platform.ShellWords.quoted;
+
 import io.crossvenue.lab.audit.Audit;
 import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.platform.Address;
 import java.io.IOException;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,15 +34,29 @@ public final class SpreadCluster implements Addresses {
         if (routerHosts.size() != routers) {
             throw new IllegalArgumentException("the scenario has " + routers + " routers, and " + routerHosts.size()
                     + " hosts were named for them. Name one for each, or change cluster.routers");
-        } else if (venueHosts.isEmpty() || venueHosts.contains("") || routerHosts.contains("")) {
-            throw new IllegalArgumentException("a host's name is empty");
+        } else if (venueHosts.isEmpty()) {
+            throw new IllegalArgumentException("the venues need a host");
         } else if (firstPort < 1 || firstPort > firstPortMax) {
             throw new IllegalArgumentException("the first port must be from 1 to " + firstPortMax);
         }
         this.scenario = scenario;
-        this.routerHosts = routerHosts;
-        this.venueHosts = venueHosts;
+        this.routerHosts = routerHosts.stream().map(SpreadCluster::checked).toList();
+        this.venueHosts = venueHosts.stream().map(SpreadCluster::checked).toList();
         nextPort = firstPort;
+    }
+
+    /** Returns the host as a URL has it, which puts an IPv6 address in brackets. */
+    private static String checked(String host) {
+        String refusal = "'" + host + "' is no host. Give a name or an IP address, with no port, scheme or '_'";
+        try {
+            String parsed = new URI("http", host, null, null).getHost();
+            if (host.equals(parsed) || ("[" + host + "]").equals(parsed)) {
+                return parsed;
+            }
+            throw new IllegalArgumentException(refusal);
+        } catch (URISyntaxException e) {
+            throw new IllegalArgumentException(refusal, e);
+        }
     }
 
     /** Creates the cluster in a new folder, which must have the same path on every machine. */
@@ -60,15 +78,15 @@ public final class SpreadCluster implements Addresses {
         List<Start> starts = new ArrayList<>();
         written.venues()
                 .forEach(venue -> starts.add(new Start(
-                        venue.fix().host(), "venue --config " + ScenarioConfigs.venueFile(folder, venue.name()))));
+                        venue.fix().host(), "venue --config " + quoted(ScenarioConfigs.venueFile(folder, venue.name())))));
         for (int id = 0; id < routerHosts.size(); id++) {
-            starts.add(new Start(routerHosts.get(id), "router --config " + written.routersFile() + " --id " + id));
+            starts.add(new Start(routerHosts.get(id), "router --config " + quoted(written.routersFile()) + " --id " + id));
         }
         int parts = Loads.processesFor(scenario);
         for (int part = 0; part < parts; part++) {
             String share = " --parts %d --part %d --record %s --start-at TIME"
-                    .formatted(parts, part, folder.root().resolve(Audit.CLIENT_RECORD + "." + part));
-            starts.add(new Start("any", "load --config " + folder.loadConfig() + (parts == 1 ? "" : share)));
+                    .formatted(parts, part, quoted(folder.root().resolve(Audit.CLIENT_RECORD + "." + part)));
+            starts.add(new Start("any", "load --config " + quoted(folder.loadConfig()) + (parts == 1 ? "" : share)));
         }
         return starts;
     }

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpreadClusterTest {
     private static final List<String> ROUTERS = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
@@ -41,6 +43,32 @@ class SpreadClusterTest {
         assertThat(load.routers().get(1).http()).hasToString("https://127.0.0.3:8103");
         assertThat(load.venues().values()).extracting(uri -> uri.getHost()).hasSameElementsAs(VENUES);
         assertThat(Path.of(load.authority())).exists();
+    }
+
+    @Test
+    void theCommandsCanBePastedWhateverTheFoldersName() throws IOException {
+        Path root = temp.resolve("my desk");
+
+        assertThat(new SpreadCluster(scenario, ROUTERS, VENUES, 8100).writeTo(root))
+                .allSatisfy(start -> assertThat(start.arguments()).containsPattern("--config '[^']+/my desk/[^']+'"));
+    }
+
+    @Test
+    void anIpv6AddressNeedsNoBrackets() throws IOException {
+        Path root = temp.resolve("desk");
+
+        new SpreadCluster(scenario, List.of("::1", "::1", "[::1]"), List.of("::1"), 8100).writeTo(root);
+
+        assertThat(YamlFile.read(root.resolve("config/load.yaml"), LoadConfig.class).routers())
+                .extracting(router -> router.http().getHost())
+                .containsOnly("[::1]");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "http://v", "v:80", "v/w", "v w"})
+    void whatIsNoHostIsRefusedByName(String host) {
+        assertThatThrownBy(() -> new SpreadCluster(scenario, ROUTERS, List.of(host), 8100))
+                .hasMessageStartingWith("'" + host + "' is no host");
     }
 
     @Test

@@ -18,6 +18,7 @@ import io.crossvenue.router.venues.PullReport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
+import io.crossvenue.platform.ShellWords;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
@@ -106,8 +107,7 @@ final class OwnRouter implements LocalRouter, LocalRouter.FaultHooks {
     }
 
     private static String quoted(Path path) {
-        String text = path.toAbsolutePath().normalize().toString();
-        return text.matches("[\\w./-]+") ? text : "'" + text.replace("'", "'\\''") + "'";
+        return ShellWords.quoted(path.toAbsolutePath().normalize());
     }
 
     @Override
