@@ -37,6 +37,7 @@ public final class Coverage {
             CrashInAMove.Happening.class,
             Vouch.Happening.class,
             ShortRetention.Happening.class,
+            ScarceSessions.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);
 

@@ -2,6 +2,7 @@ package io.crossvenue.lab.sim;
 
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.venue.random.Streams;
 import io.crossvenue.virtual.Delay;
 import io.crossvenue.virtual.Step;
 import io.crossvenue.virtual.Storage;
@@ -17,7 +18,7 @@ import java.util.random.RandomGenerator;
  * <ul>
  *   <li>In 15% of seeds: A machine is replaced at a new address. In half of these the old one comes back for a while,
  *       in a third of those with an empty disk.
- *   <li>In 10% of seeds: A leader is cut off from every venue.
+ *   <li>In 10% of seeds: A leader is cut off from every venue. In as many an operator names its successor.
  *   <li>In 10% of seeds: The first leader's links are slow. In as many a zone loses power, or a router is stopped and
  *       rebooted while another is down.
  *   <li>In 5% of seeds: A leader is short of CPU, so that its threads wait up to 150 ms after each turn.
@@ -35,6 +36,7 @@ final class RareFaults {
         ROUTER_OF_ANOTHER_CLUSTER,
         CUT_FROM_EVERY_VENUE,
         SLOW_LINKS,
+        SUCCESSOR_NAMED,
         ZONE_LOST,
         REBOOT_BESIDE_A_CRASH,
         STALL_IN_A_BURST,
@@ -79,6 +81,7 @@ final class RareFaults {
             slowALeadersLinks();
         }
         perhaps(0.05, this::starve);
+        perhapsNameASuccessor();
         if (setup.burst()) {
             world.schedule(setup.scenario().sinceStartMicros(BURST_AT_SEC) * 1_000, this::stall);
         }
@@ -186,6 +189,22 @@ final class RareFaults {
         int ms = random.nextInt(2, 6);
         tell(Upheaval.SLOW_LINKS, leader.machine() + " by " + ms + " ms");
         world.schedule(endNs - startNs, cluster.slowLinks(leader, ms, 0));
+    }
+
+    /** The router that is named may be down, behind or the leader itself. It has its own stream, to leave the other draws alone. */
+    private void perhapsNameASuccessor() {
+        RandomGenerator own = Streams.of(setup.scenario().seed(), "successor");
+        if (own.nextDouble() < 0.1) {
+            world.schedule(own.nextLong(endNs - startNs), () -> {
+                Incarnation leader = cluster.leader(0).running();
+                int successor = own.nextInt(setup.scenario().cluster().founders());
+                if (leader != null) {
+                    world.count(Trouble.HANDOVER);
+                    tell(Upheaval.SUCCESSOR_NAMED, "router " + successor);
+                    leader.router.handOverTo(successor);
+                }
+            });
+        }
     }
 
     private void cutFromEveryVenue() {

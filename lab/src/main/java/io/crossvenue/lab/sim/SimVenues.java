@@ -87,6 +87,10 @@ final class SimVenues {
         return machines;
     }
 
+    int restingAt(String name) {
+        return Objects.requireNonNull(venues.get(name)).venue.stats().restingChildren();
+    }
+
     long sum(ToLongFunction<VenueStats> figure) {
         return venues.values().stream()
                 .map(running -> running.venue.stats())

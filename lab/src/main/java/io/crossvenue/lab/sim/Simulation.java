@@ -128,11 +128,13 @@ public final class Simulation {
         }
         cluster.venues.export(folder.resolve(Audit.VENUE_RECORDS));
         Violations found = checker.findings(world.counts(), quiesced);
-        if (quiesced && !aged) {
-            restore.perhapsRestore(found);
-        } else if (aged) {
+        if (aged) {
             new ShortRetention(world, desk, cluster, setup.scenario(), retentionMillis, found).trade();
             quiesceAndInspect();
+        } else if (quiesced && restore.hasBackups()) {
+            restore.perhapsRestore(found);
+        } else if (quiesced && setup.varied()) {
+            new ScarceSessions(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found);
         }
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.runtime.VenueBranch;
 import java.util.List;
 import java.util.Map;
@@ -20,25 +23,8 @@ class FewSessionsTest {
     @ParameterizedTest
     @CsvSource({"1, 4", "2, 4", "3, 4", "4, 6", "5, 6"})
     void afterAPowerCutTheShardsTakeTurnsToListAndEveryRestingChildCanBeCancelled(long seed, int shards) {
-        Routers routers = Routers.sharded(seed, shards);
-        routers.venueContracts = 40;
-        routers.restartVenueWith(Map.of("finality", "ordered", "sessions", 3));
-        routers.runFor(5_000);
-        List<OrderKey> keys = IntStream.range(0, routers.venueContracts)
-                .mapToObj(contract -> new OrderKey(Routers.ANN.name(), "C" + contract, "resting " + contract))
-                .toList();
-        routers.ask(front -> front.change(
-                "operator",
-                new DeskChange.PutContracts(keys.stream()
-                        .map(key -> new Contract(key.contract(), "", List.of()))
-                        .toList())));
-        routers.runFor(1_000);
-        // A shard that has no session refuses its orders.
-        List<OrderKey> taken = keys.stream()
-                .filter(key -> routers.<Boolean>ask(
-                        front -> front.submit(key, Routers.RESTING).handle((order, refusal) -> refusal == null)))
-                .toList();
-        routers.runFor(1_000);
+        Routers routers = withSessions(3, seed, shards);
+        List<OrderKey> taken = restOnEveryContract(routers, "resting");
         long live = routers.liveAtVenue();
         routers.nodes.forEach(node -> node.machine.powerOff());
         routers.runFor(60_000);
@@ -51,6 +37,22 @@ class FewSessionsTest {
         assertThat(routers.liveAtVenue()).isPositive().isEqualTo(live);
         taken.forEach(key -> routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key))));
         routers.await(() -> routers.liveAtVenue() == 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DESK, ''", "VENUE, alder"})
+    void aKillReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade(Kill.Scope scope, String name) {
+        Routers routers = withSessions(4, 1, 4);
+        restOnEveryContract(routers, "before");
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(3), null));
+        routers.play(new VenueEvent.Cut(0.001));
+        routers.runFor(500);
+        restOnEveryContract(routers, "after");
+
+        routers.ask(front -> front.change("operator", new DeskChange.SetKill(new Kill(scope, name), true)));
+        routers.runFor(20_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
     }
 
     @Test
@@ -68,5 +70,30 @@ class FewSessionsTest {
                         .flatMap(shard -> routers.ask(front -> front.health(shard)).alerts().stream()))
                 .anySatisfy(alert ->
                         assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
+    }
+
+    private static Routers withSessions(int sessions, long seed, int shards) {
+        Routers routers = Routers.sharded(seed, shards);
+        routers.venueContracts = 40;
+        routers.restartVenueWith(Map.of("finality", "ordered", "sessions", sessions));
+        routers.runFor(5_000);
+        routers.ask(front -> front.change(
+                "operator",
+                new DeskChange.PutContracts(IntStream.range(0, routers.venueContracts)
+                        .mapToObj(contract -> new Contract("C" + contract, "", List.of()))
+                        .toList())));
+        routers.runFor(1_000);
+        return routers;
+    }
+
+    /** Returns the orders that were taken. A shard that has no session refuses its own. */
+    private static List<OrderKey> restOnEveryContract(Routers routers, String label) {
+        List<OrderKey> taken = IntStream.range(0, routers.venueContracts)
+                .mapToObj(contract -> new OrderKey(Routers.ANN.name(), "C" + contract, label + " " + contract))
+                .filter(key -> routers.<Boolean>ask(
+                        front -> front.submit(key, Routers.RESTING).handle((order, refusal) -> refusal == null)))
+                .toList();
+        routers.runFor(1_000);
+        return taken;
     }
 }

@@ -6,7 +6,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Lets shards take turns at a venue that has too few sessions. After a power cut the desk stays shut until each shard has had
- * its list there, and a shard with children there cannot cancel them without a session. A shard that is trading never gives way.
+ * its list there, and a shard with children there cannot cancel them without a session. A shard that has traded there might not
+ * get its session back, so it gives way only while a kill switch has stopped all trading at that venue.
  */
 public final class SessionTurns {
     /** Longer than a shard that is only slow takes to log on. */
@@ -21,6 +22,7 @@ public final class SessionTurns {
     private final Time time;
     private final Gateway gateway;
     private final BooleanSupplier awaitsList;
+    private final BooleanSupplier killed;
     private final Runnable lend;
     private long waitedSinceNs;
     private long heardNs;
@@ -36,11 +38,15 @@ public final class SessionTurns {
         LIST
     }
 
-    /** @param lend keeps this shard off the venue for a few seconds */
-    public SessionTurns(Time time, Gateway gateway, BooleanSupplier awaitsList, Runnable lend) {
+    /**
+     * @param killed whether the desk's kill switch or this venue's is on
+     * @param lend keeps this shard off the venue for a few seconds
+     */
+    public SessionTurns(Time time, Gateway gateway, BooleanSupplier awaitsList, BooleanSupplier killed, Runnable lend) {
         this.time = time;
         this.gateway = gateway;
         this.awaitsList = awaitsList;
+        this.killed = killed;
         this.lend = lend;
         heardNs = time.nowNs() - QUIET_NS;
     }
@@ -59,7 +65,8 @@ public final class SessionTurns {
         heardNs = nowNs;
         SessionNeed own = need();
         boolean idle = own == SessionNeed.NONE;
-        if (gateway.childrenSent() > 0 || own == SessionNeed.LIST || !(idle || theirs == SessionNeed.LIST)) {
+        boolean trading = gateway.childrenSent() > 0 && !killed.getAsBoolean();
+        if (trading || own == SessionNeed.LIST || !(idle || theirs == SessionNeed.LIST)) {
             return;
         }
         if (theirs == SessionNeed.RETURN) {

@@ -18,25 +18,32 @@ public record SettingsChange(
         @JsonFormat(shape = JsonFormat.Shape.STRING) @Nullable
         BigDecimal cash,
 
-        @Nullable String password) {
+        @Nullable String password,
+        @Nullable Integer sessions) {
     public SettingsChange {
         Checks.millis("feedLagMs", feedLagMs);
         Checks.millis("statusLagMs", statusLagMs);
         Checks.millis("reportLagMs", reportLagMs);
         Checks.cash(cash);
         Checks.password(password);
+        Checks.within("sessions", sessions, 1, 1000);
         Checks.within("messagesPerSec", messagesPerSec, 0, 1e9);
     }
 
     public static SettingsChange ofStatusLag(double millis) {
-        return new SettingsChange(null, null, millis, null, null, null, null, null);
+        return new SettingsChange(null, null, millis, null, null, null, null, null, null);
     }
 
     public static SettingsChange ofCash(BigDecimal dollars) {
-        return new SettingsChange(null, null, null, null, null, null, dollars, null);
+        return new SettingsChange(null, null, null, null, null, null, dollars, null, null);
     }
 
     public static SettingsChange ofPassword(String password) {
-        return new SettingsChange(null, null, null, null, null, null, null, password);
+        return new SettingsChange(null, null, null, null, null, null, null, password, null);
+    }
+
+    /** It limits later order logons, and ends no session. */
+    public static SettingsChange ofSessions(int most) {
+        return new SettingsChange(null, null, null, null, null, null, null, null, most);
     }
 }

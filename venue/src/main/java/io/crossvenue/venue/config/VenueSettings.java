@@ -161,7 +161,7 @@ public record VenueSettings(
                 Objects.requireNonNullElse(change.reportLagMs(), reportLagMs),
                 sizeStep,
                 cash,
-                sessions,
+                change.sessions() == null ? sessions : change.sessions(),
                 change.password() == null ? password : change.password(),
                 protocol,
                 publicKey);

@@ -3,6 +3,7 @@ package io.crossvenue.router.shard.leader;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
@@ -138,8 +139,11 @@ public final class LeaderTerm implements LeaderListener, Time {
                 sessions.put(name, session);
                 BooleanSupplier awaitsList =
                         () -> leader.ahead().history().restart().awaited().contains(name);
+                BooleanSupplier killed = () -> leader.ahead().desk().venueKilled(name)
+                        || leader.ahead().desk().kills().contains(Kill.DESK);
                 limits.add(
-                        leader.gateway(name), new SessionTurns(this, leader.gateway(name), awaitsList, session::lend));
+                        leader.gateway(name),
+                        new SessionTurns(this, leader.gateway(name), awaitsList, killed, session::lend));
             }
         }
     }
