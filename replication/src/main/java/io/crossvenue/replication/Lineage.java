@@ -27,6 +27,10 @@ public record Lineage(List<Long> versions) {
         return new Lineage(Stream.concat(versions.stream(), Stream.of(version)).toList());
     }
 
+    public Lineage without(long version) {
+        return new Lineage(versions.stream().filter(each -> each != version).toList());
+    }
+
     public boolean isFull() {
         return versions.size() >= VERSIONS_MAX;
     }

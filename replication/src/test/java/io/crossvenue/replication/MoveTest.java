@@ -229,9 +229,31 @@ class MoveTest {
     @ParameterizedTest
     @CsvSource({"4,false", "4,true", "0,true", "1,true"})
     void aDiskThatMissedARestoreDoesNotBringItsPlacementBack(int late, boolean restored) {
-        List<Storage.Image> backups = IntStream.range(0, 5)
+        moveThenRestoreAndReturnALateDisk(backUpAll(), late, restored);
+    }
+
+    @Test
+    void norDoesItStopTheShardIfTheBackupsHoldAPlacementThatNeverCommitted() {
+        List.of(1, 2).forEach(router -> cluster.host(router).kill());
+        CompletableFuture<?> lost = cluster.run(0).replication.placementKeeper().change(now -> now);
+        cluster.world.runFor(Duration.ofMillis(50));
+        assertThat(lost).isNotDone();
+        List<Storage.Image> backups = backUpAll();
+        cluster.host(0).kill();
+        List.of(1, 2).forEach(cluster::start);
+        cluster.commit(10).start(0);
+        awaitReady(0);
+
+        moveThenRestoreAndReturnALateDisk(backups, 4, true);
+    }
+
+    private List<Storage.Image> backUpAll() {
+        return IntStream.range(0, 5)
                 .mapToObj(router -> cluster.machine(router).disk().copy())
                 .toList();
+    }
+
+    private void moveThenRestoreAndReturnALateDisk(List<Storage.Image> backups, int late, boolean restored) {
         place(1, 0, 1, 3);
         awaitReady(3);
         place(2, 0, 4, 3);

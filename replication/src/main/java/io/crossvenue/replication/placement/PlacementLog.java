@@ -1,6 +1,7 @@
 package io.crossvenue.replication.placement;
 
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Lineage;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.replication.StateMachine;
@@ -35,6 +36,9 @@ public final class PlacementLog implements StateMachine {
     private boolean heldBack;
     private long proposedBase = -1;
 
+    /** A version from before a possible restore, which was found only in the log. No router had acted on it. */
+    private long belatedVersion = -1;
+
     PlacementLog(
             StateMachine machine,
             Loop loop,
@@ -65,15 +69,22 @@ public final class PlacementLog implements StateMachine {
     /**
      * After a start that may have been a restore, some disk may hold a later placement, of the history that was given up.
      * The present one is decided again, so that its version is the higher.
+     *
+     * <p>A belated version is left out of the lineage. The history that was given up may never have committed it, and would
+     * then seem to have gone on after this one began.
      */
     private void renewAfterARestore() {
         Placement onDisk = stored.get();
         Placement now = decided != null && decided.version() > onDisk.version() ? decided : onDisk;
-        if (heldBack
-                || Objects.requireNonNull(replica).lossWarnings().stream()
-                        .anyMatch(warning -> Generations.millisOf(warning.serial()) > now.version())) {
-            propose(PlacementFormat.Revision.of(now, now.nextVersion(wallMicros.getAsLong())));
+        if (heldBack || mayBeRestoredSince(now.version())) {
+            Lineage renewed = now.lineage().without(belatedVersion).then(now.nextVersion(wallMicros.getAsLong()));
+            propose(new PlacementFormat.Revision(now.version(), new Placement(renewed, now.routers(), now.shards())));
         }
+    }
+
+    private boolean mayBeRestoredSince(long version) {
+        return replica != null
+                && replica.lossWarnings().stream().anyMatch(warning -> Generations.millisOf(warning.serial()) > version);
     }
 
     @Override
@@ -82,6 +93,8 @@ public final class PlacementLog implements StateMachine {
         if (revision == null) {
             machine.apply(term, entry);
         } else if (isCurrent(revision)) {
+            long version = revision.placement().version();
+            belatedVersion = version > stored.get().version() && mayBeRestoredSince(version) ? version : -1;
             decide(revision.placement());
         }
     }
