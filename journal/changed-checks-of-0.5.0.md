@@ -279,4 +279,4 @@ All of B, E, H, J, K, L and R, and D1 to D6, ran at 0ab3321b. A1 to A10, C1 to C
 These 35 did not run, for lack of time: A11 to A19, C13 to C17, D7 to D12, F5 to F12 and G5 to G12.
 
 H1 was started twice. The first time, `up` exited before the case began, because a router's FIX port, 11336, was in use. `Ports.take` tries a port and releases it, so another program can take it before the router listens.
-The kernel still showed a closed connection to that port, though the router had never listened there. The program was not identified. A browser test's chromedriver is the likeliest, since one was listening on another low port a minute later. That race is not fixed.
+The kernel still showed a closed connection to that port, though the router had never listened there. The program was not identified. A browser test's chromedriver is the likeliest, since one was listening on another low port a minute later. A local cluster now starts again on other ports when that happens (`TakenPortTest`). A router that is restarted later keeps its ports, and can still lose one.

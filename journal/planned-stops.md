@@ -29,6 +29,17 @@ The way round the third row is to know whether a reboot follows, and to move onl
 
 The file was tried on real processes. A stand-in gave systemd's answers. No real shutdown or container was at hand.
 
+A model-run tester then took three real routers with two shards through these, under load and over TLS, on two crowded cores. The audit was clean, and each of 100 resting orders filled or stayed until its trader cancelled it.
+
+| With C away | Orders were taken after |
+|---|--:|
+| B leads, and reboots | 5.9 s |
+| Then A, which kept B's witness and now leads, reboots | 6.5 s |
+| B reboots, and A crashes meanwhile | 9.3 s |
+| B leaves its witness, and does not reboot after all | 3.7 s |
+| B reboots, C returns first, and A is killed once all are back | 0.4 s |
+| B reboots onto an old disk | Not until the third router was back, as it should be |
+
 ## Why it is sound
 A witness is sound if its life has made no promise beyond the write that it names. We show that at most one usable copy exists, and that its life promises nothing while a peer has it.
 

@@ -58,4 +58,5 @@ At first the sessions then stayed with whoever had them last. With six shards an
 Two ways to hand them back at the moment of reopening failed too, since a shard that cannot log on keeps changing its leader, which forgets what it owes.
 So the rule now holds all the time. A shard says what it needs a session for, and one with less need gives way, unless it has sent a child there in its term.
 That exception keeps a trading shard from giving up a session that it could not get back, as while a password is being changed.
-A shard can therefore still be left out with children at the venue, if the others have begun to trade. Only more sessions mend that, as the alert says.
+A shard can therefore still be left out with children at the venue, if the others have begun to trade. Only more sessions mend that, as the alert says, but [a kill reaches those children](bugs/kill-misses-a-shard-with-no-session.md).
+On real processes on two cores, four shards under load shared three sessions after a power cut. The desk opened 19 s after the routers were started, and the audit was clean.

@@ -64,7 +64,7 @@ and only if it stood still for the order's whole life, which is rare in a moving
   So the first stop is no bug if its alert names a child that was cancelled by hand, and that had entered before all routers had been in touch for a second.
   My first version did not ask why the desk had stopped, so one harmless cancel by hand could have excused a false stop.
 
-**Not drawn.** Fractional sizes, to which the router does not route yet. Balances, limits on sessions, and resolutions.
+**Not drawn.** Fractional sizes, to which the router does not route yet. Balances, limits on sessions, and resolutions. [Too few sessions](bugs/kill-misses-a-shard-with-no-session.md) came later.
 
 **Fresh seeds.** Of 12000001 to 12003500, run in parts from `28b3c047` to `1ffdb617`, 3,499 passed. The other is [a restart during a move](bugs/restart-during-a-move-loses-a-bequest.md).
 With the first three draws forced on seeds 2001 to 2200, one order filled 14 of 132 beside a better price. Its pause for a phantom offer lapsed while its next child was out on another slow venue, so it went back to the phantom.

@@ -42,5 +42,24 @@ Nine routers had a sixth of a core each, and a start took 19 to 24 s. So the sec
 Every replica then recovered unaided. Shard 0 had its leader only 5 s before the run ended, so we did not see whether those six orders would have ended.
 That report's "328 elections" is the rise in the terms, which jump after such a recovery. The logs show five.
 
+**No order was stuck: there was no majority.** We ran nine routers on two cores twice more at `dc6359e3`, and traced those runs. Times are seconds from the first order.
+
+| | Seed 9101, 1,800 traders | Seed 9102, 20 traders and 40 s more traffic |
+|---|---|---|
+| The second zone is killed | 40 | 27 |
+| The first zone's routers open their ports | 57 to 65 | 30 to 31 |
+| The last router opens its ports | 135 | 77 |
+| Every shard has a leader again | 166 | 88 |
+| The traders leave | 120 | After the last order had ended |
+| Audit | 150 `not-final` | Clean |
+
+In the first run a build shared the cores, and the traders left 28 s before any shard had a leader. The new leaders found 34 orders open, so the other ends were in the log, and had not reached the starved traders before the majority went.
+The two shards that elected again at the shutdown had no open order by then. In the second run, 18 orders were open through the outage.
+Their traders heard each end between 90 and 106 s. The desk had reopened at 92 s, and most routers were still cold.
+
+So the scenario lost two zones at once, which no promise covers, and its 30 s for ending ran out while routers were still starting. The scenario and the audit are unchanged.
+We did not trace the three `late-final` orders of the earlier run, and none recurred. The audit gives that verdict to any end that comes after those 30 s, whatever was down.
+`ZoneLossTest` plays the same overlap in the simulator, whose audit knows when each shard had a majority and allows only seconds after that. It passes.
+
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
 for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.

@@ -11,12 +11,12 @@ import io.crossvenue.lab.sim.Setup;
 import io.crossvenue.lab.sim.SetupGenerator;
 import io.crossvenue.lab.sim.SimResult;
 import io.crossvenue.lab.sim.Simulation;
+import io.crossvenue.platform.ShellWords;
 import io.crossvenue.server.Lifetime;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import io.crossvenue.platform.ShellWords;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -152,9 +152,7 @@ final class SimCommand implements Callable<Integer> {
             words.addAll(List.of("--policy", policy));
         }
         named.changes.sets().forEach(set -> words.addAll(List.of("--set", set)));
-        return words.stream()
-                .map(ShellWords::quoted)
-                .collect(Collectors.joining(" "));
+        return words.stream().map(ShellWords::quoted).collect(Collectors.joining(" "));
     }
 
     /** Their warnings are about faults that were dealt to them on purpose. */

@@ -29,7 +29,8 @@ class TakenPortTest {
         // At each start, the router's JVM makes this file and waits until it is gone.
         Path gate = dir.resolve("gate");
         List<String> gated = new ArrayList<>(Jvms.FRUGAL);
-        gated.addAll(List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+PauseAtStartup", "-XX:PauseAtStartupFile=" + gate));
+        gated.addAll(
+                List.of("-XX:+UnlockDiagnosticVMOptions", "-XX:+PauseAtStartup", "-XX:PauseAtStartupFile=" + gate));
         Jvms jvms = new Jvms(Crossvenue.class.getName(), gated, Jvms.FRUGAL, 0);
 
         try (LocalCluster cluster = new LocalCluster(scenario, dir.resolve("cluster"), jvms, false)) {

@@ -2,6 +2,7 @@ package io.crossvenue.replication;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.virtual.Storage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -208,6 +209,57 @@ class NewcomerTest {
         cluster.world.runFor(Duration.ofMillis(10));
 
         assertThat(cluster.commitsAnything()).isFalse();
+    }
+
+    /** Each history gave the newcomer the same generation, and the one that was given up wrote more batches. */
+    @Test
+    void aNewcomersWitnessDoesNotVouchForItsDiskFromBeforeARestore() {
+        List<Storage.Image> backups = GROWN.stream()
+                .map(router -> cluster.machine(router).disk().copy())
+                .toList();
+        step(GROWN);
+        GROWN.forEach(this::awaitReady);
+        Storage.Image abandoned = diskAfterManyBatches(4);
+        GROWN.forEach(router -> cluster.machine(router).powerOff());
+        cluster.referees.get(0).forgive(50);
+        GROWN.forEach(router -> cluster.machine(router).disk().restore(backups.get(router)));
+        cluster.startAll().commit(1).warm();
+        step(GROWN);
+        GROWN.forEach(this::awaitReady);
+
+        assertRecoversFrom(abandoned, 4);
+    }
+
+    /** The replica comes back with the generation that it left with, and counts its batches from the start. */
+    @Test
+    void norForItsDiskFromWhenItLastHadTheShard() {
+        Storage.Image earlier = diskAfterManyBatches(2);
+        step(MOVED);
+        awaitReady(3);
+        cluster.commit(10).host(2).kill();
+        cluster.start(2);
+        List<Integer> back = List.of(0, 1, 2);
+        MoveTest.change(cluster.warm(), 4, now -> now.with(0, new ShardPlacement(2, back, List.of(2), back, 0)));
+        awaitReady(2);
+
+        assertRecoversFrom(earlier, 2);
+    }
+
+    private Storage.Image diskAfterManyBatches(int router) {
+        IntStream.range(0, 40).forEach(batch -> cluster.commit(1));
+        return cluster.warm().machine(router).disk().copy();
+    }
+
+    private void assertRecoversFrom(Storage.Image old, int router) {
+        cluster.commit(1).warm().host(router).kill();
+        cluster.machine(router).disk().restore(old);
+        assertThat(cluster.count(ReplicationEvent.DISK_BEHIND_WITNESS)).isZero();
+
+        cluster.start(router);
+
+        assertThat(cluster.warm().count(ReplicationEvent.DISK_BEHIND_WITNESS)).isPositive();
+        awaitReady(router);
+        cluster.commit(10);
     }
 
     /** Leaves router 1, which lacks those entries, the leaver, and a newcomer with an empty disk. */

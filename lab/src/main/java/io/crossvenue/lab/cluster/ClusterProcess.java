@@ -158,8 +158,8 @@ public final class ClusterProcess {
                     .lines()
                     .toList();
             List<String> tail = lines.subList(Math.max(0, lines.size() - LOG_LINES_SHOWN), lines.size());
-            String story = name + " exited with code " + process().onExit().join().exitValue() + ". The end of " + log
-                    + ":\n" + String.join("\n", tail);
+            String story = name + " exited with code "
+                    + process().onExit().join().exitValue() + ". The end of " + log + ":\n" + String.join("\n", tail);
             return story.contains("Address already in use")
                     ? new PortTakenException(story)
                     : new IllegalStateException(story);

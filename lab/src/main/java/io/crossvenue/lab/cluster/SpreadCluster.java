@@ -78,9 +78,11 @@ public final class SpreadCluster implements Addresses {
         List<Start> starts = new ArrayList<>();
         written.venues()
                 .forEach(venue -> starts.add(new Start(
-                        venue.fix().host(), "venue --config " + quoted(ScenarioConfigs.venueFile(folder, venue.name())))));
+                        venue.fix().host(),
+                        "venue --config " + quoted(ScenarioConfigs.venueFile(folder, venue.name())))));
         for (int id = 0; id < routerHosts.size(); id++) {
-            starts.add(new Start(routerHosts.get(id), "router --config " + quoted(written.routersFile()) + " --id " + id));
+            starts.add(
+                    new Start(routerHosts.get(id), "router --config " + quoted(written.routersFile()) + " --id " + id));
         }
         int parts = Loads.processesFor(scenario);
         for (int part = 0; part < parts; part++) {

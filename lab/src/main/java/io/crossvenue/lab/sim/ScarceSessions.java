@@ -63,7 +63,8 @@ final class ScarceSessions {
         if (shards == 1 || random.nextDouble() >= SHARE_OF_SEEDS) {
             return;
         }
-        String venue = scenario.venueNames().get(random.nextInt(scenario.venues().size()));
+        String venue =
+                scenario.venueNames().get(random.nextInt(scenario.venues().size()));
         int sessions = random.nextInt(1, shards);
         boolean powerCut = random.nextBoolean();
         Happening kind = powerCut ? Happening.POWER_CUT_WITH_TOO_FEW_SESSIONS : Happening.TOO_FEW_SESSIONS;

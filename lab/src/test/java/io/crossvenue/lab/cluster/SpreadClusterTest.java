@@ -59,7 +59,8 @@ class SpreadClusterTest {
 
         new SpreadCluster(scenario, List.of("::1", "::1", "[::1]"), List.of("::1"), 8100).writeTo(root);
 
-        assertThat(YamlFile.read(root.resolve("config/load.yaml"), LoadConfig.class).routers())
+        assertThat(YamlFile.read(root.resolve("config/load.yaml"), LoadConfig.class)
+                        .routers())
                 .extracting(router -> router.http().getHost())
                 .containsOnly("[::1]");
     }

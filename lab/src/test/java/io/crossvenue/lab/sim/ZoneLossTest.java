@@ -20,7 +20,9 @@ class ZoneLossTest {
 
         SimResult verdict = Runs.run(Setup.plain(overlapping, Policy.STANDARD), folder);
 
-        assertThat(verdict.report().longestAckGapMs()).as("no shard had a majority").isGreaterThan(9_000);
+        assertThat(verdict.report().longestAckGapMs())
+                .as("no shard had a majority")
+                .isGreaterThan(9_000);
         assertThat(verdict.report().violations()).isEmpty();
     }
 }

@@ -27,11 +27,23 @@ public final class Witness implements AutoCloseable {
 
     /** What a witness says. */
     public record Testimony(long generation, long serial, int term, int vote, Position last, long commitIndex) {
-        /** Whether the folder holds everything that this replica has ever acknowledged. */
+        /**
+         * Whether the folder holds everything that this replica has ever acknowledged. The serial alone cannot show that: a
+         * newcomer inherits its generation and counts its batches afresh, so an older folder may have a higher serial.
+         */
         public boolean vouchesFor(StoredLog stored, int rank) {
+            LogBatch log = stored.copy().log();
             return stored.condition() == StoredLog.Condition.INTACT
-                    && stored.copy().log().hardState().generation(rank) == generation
-                    && stored.serial() >= serial;
+                    && log.hardState().generation(rank) == generation
+                    && stored.serial() >= serial
+                    && isReachedBy(log);
+        }
+
+        /** A term never falls, and while it lasts, no entry of that term is removed. */
+        private boolean isReachedBy(LogBatch log) {
+            int storedTerm = log.hardState().term();
+            return storedTerm > term
+                    || (storedTerm == term && (last.term() < term || log.last().compareTo(last) >= 0));
         }
 
         public byte[] encode() {

@@ -84,7 +84,8 @@ public final class PlacementLog implements StateMachine {
 
     private boolean mayBeRestoredSince(long version) {
         return replica != null
-                && replica.lossWarnings().stream().anyMatch(warning -> Generations.millisOf(warning.serial()) > version);
+                && replica.lossWarnings().stream()
+                        .anyMatch(warning -> Generations.millisOf(warning.serial()) > version);
     }
 
     @Override
