@@ -61,5 +61,16 @@ So the scenario lost two zones at once, which no promise covers, and its 30 s fo
 We did not trace the three `late-final` orders of the earlier run, and none recurred. The audit gives that verdict to any end that comes after those 30 s, whatever was down.
 `ZoneLossTest` plays the same overlap in the simulator, whose audit knows when each shard had a majority and allows only seconds after that. It passes.
 
+**The target, timed.** Each size ran `zone-loss` once at `dc6359e3`, on 12 cores that ran nothing else, of a busy machine. That is 667 orders and 200,000 book updates a second. Each audit was clean, and no order was refused.
+
+| Routers, shards | Seed | Cores that the routers used | Median acknowledgement | Longest gap (target: 250 ms) |
+|---|--:|--:|--:|--:|
+| 3, 1 | 9201 | 4.8 | 8 ms | 68 ms |
+| 6, 2 | 9202 | 7.9 | 28 ms | **264 ms** |
+| 9, 3 | 9203 | 9.3 | 47 ms | **568 ms** |
+
+Six and nine routers miss it here. With nine, each new leader was in place about 70 ms after its followers had lost the link. But the cores were nearly full, and gaps of up to 191 ms came with no failover, while killed routers started.
+The longest gap followed the loss of a zone that led two shards.
+
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
 for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.

@@ -8,6 +8,10 @@
 
 **Fix.** Under the desk's kill switch or that venue's, such a shard gives way once its own children have ended. On real processes with four shards, all 35 children were gone 3.7 s after the kill.
 
+**A second cause.** With one session for three shards, seeds 117, 190 and 287 still failed. A shard that has lent its session changes its leader, and a new leader redials far more often than one that has long been refused.
+So two shards passed the session between them, and the third never had its turn. In seed 287 that kept the desk shut after a power cut.
+While no order can go to the venue anyway, a shard now puts off its redials for one that needs the session more. It does so for at most a minute in each term, since the other may be refused for another reason.
+
 **Cost.** All idle shards leave at once, for 6 s, so the venue may be out of reach for that long after the switch is turned off.
 
 **What stays.** A trader's cancel, an expiry, or a kill of one trader or contract takes no session from a shard that is trading. The runbook therefore says to kill the venue.

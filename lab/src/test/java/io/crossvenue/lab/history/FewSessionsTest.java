@@ -40,17 +40,17 @@ class FewSessionsTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"DESK, ''", "VENUE, alder"})
-    void aKillReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade(Kill.Scope scope, String name) {
+    @CsvSource({"DESK, '', 3", "VENUE, alder, 3", "DESK, '', 1"})
+    void aKillReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade(Kill.Scope scope, String name, int sessions) {
         Routers routers = withSessions(4, 1, 4);
         restOnEveryContract(routers, "before");
-        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(3), null));
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(sessions), null));
         routers.play(new VenueEvent.Cut(0.001));
         routers.runFor(500);
         restOnEveryContract(routers, "after");
 
         routers.ask(front -> front.change("operator", new DeskChange.SetKill(new Kill(scope, name), true)));
-        routers.runFor(20_000);
+        routers.runFor(15_000L * (4 - sessions));
 
         assertThat(routers.liveAtVenue()).isZero();
     }

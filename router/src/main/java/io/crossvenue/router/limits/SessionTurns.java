@@ -2,6 +2,7 @@ package io.crossvenue.router.limits;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.router.venues.VenueSession;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -19,15 +20,19 @@ public final class SessionTurns {
     /** The other shard may be refused for another reason. */
     private static final int LOANS_MAX = 5;
 
+    /** For the same reason. A waiting shard asks four times a second. */
+    private static final int DEFERRALS_MAX = 240;
+
     private final Time time;
     private final Gateway gateway;
     private final BooleanSupplier awaitsList;
     private final BooleanSupplier killed;
-    private final Runnable lend;
+    private final VenueSession session;
     private long waitedSinceNs;
     private long heardNs;
     private long lentNs;
     private int loans;
+    private int deferrals;
 
     /** Why a shard needs a session, from the least reason to the greatest. */
     public enum SessionNeed {
@@ -38,16 +43,14 @@ public final class SessionTurns {
         LIST
     }
 
-    /**
-     * @param killed whether the desk's kill switch or this venue's is on
-     * @param lend keeps this shard off the venue for a few seconds
-     */
-    public SessionTurns(Time time, Gateway gateway, BooleanSupplier awaitsList, BooleanSupplier killed, Runnable lend) {
+    /** @param killed whether the desk's kill switch or this venue's is on */
+    public SessionTurns(
+            Time time, Gateway gateway, BooleanSupplier awaitsList, BooleanSupplier killed, VenueSession session) {
         this.time = time;
         this.gateway = gateway;
         this.awaitsList = awaitsList;
         this.killed = killed;
-        this.lend = lend;
+        this.session = session;
         heardNs = time.nowNs() - QUIET_NS;
     }
 
@@ -69,12 +72,20 @@ public final class SessionTurns {
         if (trading || own == SessionNeed.LIST || !(idle || theirs == SessionNeed.LIST)) {
             return;
         }
+        // Otherwise two shards that need it less could pass the session between them for ever. No order can go there
+        // now.
+        if (!gateway.loggedOn()
+                && (killed.getAsBoolean() ? idle : theirs == SessionNeed.LIST)
+                && deferrals < DEFERRALS_MAX) {
+            deferrals++;
+            session.deferRedial();
+        }
         if (theirs == SessionNeed.RETURN) {
-            lend.run();
+            session.lend();
         } else if (loans < LOANS_MAX && nowNs - waitedSinceNs >= (idle ? 1 : 2) * PATIENCE_NS) {
             loans++;
             lentNs = nowNs;
-            lend.run();
+            session.lend();
         }
     }
 

@@ -24,6 +24,7 @@ public final class VenueSession {
     private static final long BRIEF_NS = 100 * Time.MILLIS;
 
     private static final long AFTER_BRIEF_MAX_NS = 1_000 * Time.MILLIS;
+    private static final long DEFERRAL_NS = 1_000 * Time.MILLIS;
 
     private static final Logger LOG = LoggerFactory.getLogger(VenueSession.class);
 
@@ -90,6 +91,12 @@ public final class VenueSession {
             }
             logOnAfter(0);
         }
+    }
+
+    /** Begins no logon for a second, so that a session which comes free goes to another shard. */
+    public void deferRedial() {
+        long nowNs = time.nowNs();
+        awayUntilNs = nowNs + Math.max(awayUntilNs - nowNs, DEFERRAL_NS);
     }
 
     private void logOnAfter(long delayNs) {

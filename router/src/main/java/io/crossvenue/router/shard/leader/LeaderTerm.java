@@ -143,7 +143,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                         || leader.ahead().desk().kills().contains(Kill.DESK);
                 limits.add(
                         leader.gateway(name),
-                        new SessionTurns(this, leader.gateway(name), awaitsList, killed, session::lend));
+                        new SessionTurns(this, leader.gateway(name), awaitsList, killed, session));
             }
         }
     }
