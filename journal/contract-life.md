@@ -9,7 +9,7 @@ Positions could not be repaired, and a name that was used again inherited its ol
 |---|---|---|
 | The log of the contract's shard | It needs no shard 0, and makes no revisions. | Every search of contracts would have to ask every shard. An adjustment's id could not be unique across shards. |
 | An adjustment as a finished order in the archive | Holdings would count it for free. | Its id would be forgotten with retention, so a late repeat would book twice. Lists, streams and `reconcile` would all have to skip it. |
-| **The desk** | It already has one order, repeats, dates for held-up changes and repair after a restore. Each shard has it in its own log, beside the fills. | Each report of results is a revision, which shortens the span that `admin history` covers. |
+| **The desk** | It already has one order, repeats, dates for held-up changes and repair after a restore. Each shard has it in its own log, beside the fills. | Each report of results is a revision, which [crowds the history](#uploads-and-results-in-the-history). |
 
 Only the last was built. Three things follow from it.
 
@@ -52,16 +52,50 @@ Contracts are now in the order of their names, not of their listing.
 | Steps of 500 rows | 111, 91, 123 | 12.3 | 3.9 to 4.4 s |
 | The three changes below | 52, 48, 55 | 5.5 | 3.0 to 3.3 s |
 
-- An upload now goes in steps of 100 rows. It makes five times as many revisions, which shortens the span of `admin history`.
+- An upload now goes in steps of 100 rows. It makes five times as many revisions.
 - `MarketMemory` priced every contract with no quote each second, which took a third of the samples on the leader's thread. It now skips them.
 - A block whose names have not changed shares them and their index with its last version.
 
 They were timed only together. **The target of 50 ms is still just missed.** What is left is the collector, which pauses each router for 30 to 45 ms during an upload.
 A `SymbolIndex` with eight times as many buckets copies less at each step, but gave 60, 51 and 56 ms, and was not kept.
 
+A crowded machine was not the cause. On 12 quiet cores, six such uploads, three seconds apart, gave 50, 47, 58, 119, 72 and 71 ms, and idle 13.
+Each router had 1.0 to 1.5 GB in use after a collection. Young pauses took 28 to 45 ms. Once uploads had left enough garbage for mixed collections, those took up to 111 ms.
+A follower then held 690 MB in 20 million objects, of which a collection must move whatever shares a region with garbage. These are the largest parts that could go. None has been tried.
+
+- Each of 597,000 books is 13 objects even with no price. Its two stale ladders and two `LastPrice` could be made at first use.
+- A router has each contract twice, in its ledger and in its own copy of the desk, and a leader three times. Each copy has an empty map of terms, and its own strings.
+
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
-This was the core alone. `DailyListingsTest` plays such days on whole routers, in virtual time. At full size it was stopped after 90 days, so a whole year on whole routers, and their start-up, are untimed.
-After 30, 60 and 90 days the desk had the same 21,001 contracts and 21,000 retired names. Its stored form took 4,163, 4,221 and 4,279 KB, with its history still short of its bound. Three routers and their virtual disks held 428, 440 and 442 MB.
+This was the core alone. `DailyListingsTest` plays the same year on three whole routers, in virtual time, with a position in each contract and edits of 100 rows. It took 26 minutes on a shared core.
+The desk had 21,001 contracts and 21,000 retired names at the end of every month.
+
+| Day | Revisions | The stored desk, KB | The leader's snapshot, KB | Heap of the three and their virtual disks, MB | CPU for a follower to start, three times, ms |
+|--:|--:|--:|--:|--:|--:|
+| 30 | 2,935 | 4,571 | 6,412 | 472 | 639 to 804 |
+| 90 | 9,055 | 5,255 | 7,024 | 484 | 491 to 529 |
+| 120 | 12,115 | 5,492 | 6,892 | 495 | 660 to 822 |
+| 240 | 24,355 | 5,492 | 6,892 | 501 | 583 to 717 |
+| 365 | 37,105 | 5,492 | 7,020 | 497 | 518 to 557 |
+
+Nothing grows once the history of edits is full, which here took about 110 days. **So a year is larger than a month by that history:** 0.9 MB of the stored desk. The heap was 5% larger, and start-up no slower.
+Other months' snapshots took up to 7,272 KB, and their heaps as little as 412 MB. A bound by age would meet the target exactly, but would give up the record of older edits to save a megabyte.
+
+The first attempt made each day's edits whole, and was stopped after 90 days. An edit of over 500 rows makes every router copy the whole desk, which took a third of that run's time. An upload makes one only for rows that are valid only together.
+
+## Uploads and results in the history
+
+History kept the last 10,000 revisions. An upload of 200,000 rows now makes 2,000. Venues' results are worse: 3,000 contracts on six venues can make 18,000 a day. This is what that cost, by reading each user of the history.
+
+| What relies on it | The cost | Now |
+|---|---|---|
+| A repeat of an ordinary edit | None. It is refused after 30 s, in which an upload makes about 3,000 revisions. | |
+| A held-up kill, which has no age limit, and an edit with `Crossvenue-Seen` | Within a day, either could undo a later change that history had dropped. | The later change is still there. |
+| A shard that was away | After 10,000 results it cancelled all its orders, in case it had missed a kill. | It does so only if history has no operator's edit from before it left. |
+| `admin history` | It showed less than a day of operators' edits. | It has their last 10,000. |
+| A router that falls behind during an upload | After 16 steps, about 250 ms, it copied the whole desk. | It may be 64 behind. |
+
+Behind the last 10,000 revisions, the routers' own are dropped and an upload's steps become one line (`OlderEdits`). Thinning within the same 10,000 lines was the other option. It would have shortened the span in which a fork is noticed, since that needs every revision's hash.
 
 ## A name stands for one market
 

@@ -58,7 +58,6 @@ One run of `desk-peak` (seed 44801, without its burst) on 14 cores had 200 reads
 
 The windows' own p99 to acknowledgement ran from 4.1 to 16.7 ms without readers, and from 4.8 to 9.1 with them. A read took 4.8 ms at the median and 23 ms at the p99.
 Near the end of that run, with about 41,000 positions, each of the desk's sums took 60 to 90 ms. A statement of 71,693 rows for 1,800 traders took 4.1 s.
-A statement reads every kept order, one trader after another, so its time grows with retention and not with its span. No larger one has been timed.
 
 ## The statement
 
@@ -67,10 +66,20 @@ Now a result keeps the words that it replaced, a withdrawal is one more dated wo
 
 | Option | Result |
 |---|---|
-| Store each fill's realized profit | It is exact, but every fill pays for it in the log and the archive. Not built. |
 | Run the average backwards | A position that reaches zero forgets its average. |
-| **Book the kept trades again** | It is exact for a position that began within retention. For an older one, bisection finds the first cost that leads to the present one, and the figure is left empty if many do. |
+| Book the kept trades again | It is exact for a position that began within retention. For an older one, bisection finds the first cost that leads to the present one, and the figure is left empty if many do. It reads every kept order, so its time grows with retention and not with the span. |
+| Keep each day's opening cost in the row | Rows would grow with every day on which they trade, and the ledger knows neither the cut-off nor the retention. Not built. |
+| **Each fill records what was held before it** | The first trade after a cut-off tells the cost at that cut-off, exactly, at any age. The ledger works it out, so the log does not grow. A stored fill onto a position gains two numbers. |
+
+Booking again came first, on the wrong guess that a record in each fill would have to be logged. It remains for a position whose first booking after a cut-off is an adjustment, which lives in the desk and records nothing, and then only for that trader.
+It also serves while an earlier release's orders are kept, since that release indexed trades only by their venues' times.
+
+Otherwise a statement reads the open orders, and those that finished since its span's first trade (`StatementReader`). The first form of that counted each order once, and so missed a bust: the archive's older version of an order can come before the corrected one in memory.
+As a check, 100 campaign seeds (44200001 on) each ended with a statement of the third quarter of each trader's fills, made both ways. All 4,748 rows of the 380 statements agreed.
 
 ## The audit
 
 Every run ends by reading each trader's positions, and the audit compares them with the venues' records. A ledger that was altered to drop corrections failed 6 of 20 campaign seeds.
+
+Few seeds had resting closes together with busts. Now 6% have two traders whose resting orders are mostly closes, and bust 10 to 50% of fills up to 3 s later (`CLOSES_AMONG_BUSTS`).
+A router that was altered not to withdraw a close after a bust failed 3 of 30 such seeds, and none of the same 30 without the draw. The real router passed all of about 220.

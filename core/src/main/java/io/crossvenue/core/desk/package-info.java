@@ -1,6 +1,7 @@
 /**
  * The desk, which is everything that operators set: venues' terms, contracts, traders, limits, adjustments and kill
- * switches. It is the sum of numbered revisions, and {@code DeskRepair} merges two histories of them. It may use
+ * switches. It is the sum of numbered revisions. {@code Desk} joins its tables ({@code ContractTable}, {@code ContractEnds},
+ * {@code Adjustments} and {@code Roster}), and {@code DeskRepair} merges two histories of them. It may use
  * {@code core.money} and {@code core.order}.
  *
  * <h2>Without shard 0</h2>
