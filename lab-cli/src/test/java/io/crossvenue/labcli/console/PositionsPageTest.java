@@ -55,8 +55,9 @@ class PositionsPageTest extends ConsoleFixture {
 
     @Test
     void anOperatorAdjustsAPositionAndTakesItsContractToRetirement() {
-        browser.viewport(1280, 800);
+        browser.viewport(1024, 768);
         browser.signIn(url(0) + "/#positions", CLUSTER.info().operatorKey());
+        browser.seesWhole("#statement");
         book("100");
         book("-7.5");
         showPosition("+92.5");
