@@ -99,4 +99,4 @@ Each row is one run of `failover` with seed 91003, on 14 cores of their own, whi
 About 40 ms go in noticing. In a profile the successor's thread was then busy for 64 ms of the first 70, with no large part, and one sample of 16 was a deoptimisation.
 So the compiler's options may cost 20 ms at one takeover of three. We kept them, for [what they gain](compiling.md#the-defaults-again).
 **Dialling early showed no gain here,** where a connection takes microseconds. It stays because a real venue's TCP and TLS take round trips, which was not measured.
-In [one overloaded run with TLS](bugs/storm-over-tls-on-two-cores.md), real routers made 115 probes, and none took a starved or paused machine for a lost one. That run still had five elections, and 0.4.0's had four.
+On two overloaded cores, real routers made 89 probes and held no election, through five pauses of the leader for 450 ms. With TLS that run [collapsed](bugs/storm-over-tls-on-two-cores.md) and had elections, as in 0.4.0, but none of its 115 probes found a machine lost.

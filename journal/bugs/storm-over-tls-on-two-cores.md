@@ -12,3 +12,5 @@ The whole lab shared two cores, with TLS, 200 traders, 20,000 book updates and 5
 
 Only the second run was read. Orders had fallen behind before the first pause. Traders then reconnected and repeated orders until the run ended, and TLS handshakes timed out. After the traffic, about 15 orders a second were acknowledged.
 That looks like a [storm of moving traders](../storms-of-moves.md), but the cause is not confirmed. The load was itself up to 5 s late, so it may be the clients that could not keep up.
+
+**Without TLS, the second row's code passed.** It refused about 10,000 orders, had no election, and drained within 5 s. So handshakes are where to look first.
