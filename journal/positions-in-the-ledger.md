@@ -59,6 +59,9 @@ One run of `desk-peak` (seed 44801, without its burst) on 14 cores had 200 reads
 The windows' own p99 to acknowledgement ran from 4.1 to 16.7 ms without readers, and from 4.8 to 9.1 with them. A read took 4.8 ms at the median and 23 ms at the p99.
 Near the end of that run, with about 41,000 positions, each of the desk's sums took 60 to 90 ms. A statement of 71,693 rows for 1,800 traders took 4.1 s.
 
+A second run (seed 44901, on 12 quiet cores that the readers shared) had them during every other two seconds, 24 times. The p99 to done was 87.4 ms without readers and 87.5 with them. To acknowledgement it was 10.8 and 13.2.
+Both were worse with readers in two thirds of that run and better in the last, so an effect of a few milliseconds is neither shown nor ruled out.
+
 ## The statement
 
 It works back from the present rows through the kept orders. Its first form changed days that were over: profit was a running total at the present mark, a corrected result moved the whole payout, and retiring a contract blanked its rows.
@@ -77,9 +80,13 @@ It also serves while an earlier release's orders are kept, since that release in
 Otherwise a statement reads the open orders, and those that finished since its span's first trade (`StatementReader`). The first form of that counted each order once, and so missed a bust: the archive's older version of an order can come before the corrected one in memory.
 As a check, 100 campaign seeds (44200001 on) each ended with a statement of the third quarter of each trader's fills, made both ways. All 4,748 rows of the 380 statements agreed.
 
+Two minutes into that second run of `desk-peak`, a statement of all 336,554 trades took 8.3 s. Two of the last five seconds, with 13,000 trades, took 7.4 and 6.2 s. Each had about 90,000 rows.
+So about 6 s does not depend on the trades, probably because each of the 1,800 traders takes three reads in turn. It took two before, so a desk with little history may wait longer than it did. No statement of a whole real day has been timed.
+With a million positions and no trades, `PositionsBenchmark` makes all the rows in 5.2 s of CPU on a crowded core, and with no positions in 9 ms.
+
 ## The audit
 
 Every run ends by reading each trader's positions, and the audit compares them with the venues' records. A ledger that was altered to drop corrections failed 6 of 20 campaign seeds.
 
 Few seeds had resting closes together with busts. Now 6% have two traders whose resting orders are mostly closes, and bust 10 to 50% of fills up to 3 s later (`CLOSES_AMONG_BUSTS`).
-A router that was altered not to withdraw a close after a bust failed 3 of 30 such seeds, and none of the same 30 without the draw. The real router passed all of about 220.
+A router that was altered not to withdraw a close after a bust failed 3 of 30 such seeds, and none of the same 30 without the draw. The real router passed all of about 420.
