@@ -60,6 +60,8 @@ A copy on another connection has another source, so the bar also keeps a fingerp
 While a shard is down, each mass cancel waits to be repeated there. At first the 10,001st was refused, although it might select orders on a shard that worked.
 Merely pausing the session's input, as for single cancels, would be worse: a quoter gets there in seconds, and its later cancels and heartbeats would go unread.
 So every one is tried, and past 10,000 the router stops repeating those that a later cancel of the same connection and selection covers. Only 20,000 that cannot be thinned out in that way pause the input.
+The first version thinned them out after any timeout, and so gave 2,360 of a burst of 25,000 no report of their own on a healthy cluster. It now does so only while a shard is down, and all 25,000 got one.
+With a shard down, a cancel that followed 12,000 others ended the orders on the working shard 2.3 s after the first was sent. Each is one run, with the whole cluster on two cores.
 
 ## By the trader's own id
 

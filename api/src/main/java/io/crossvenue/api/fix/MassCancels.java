@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * None is refused for room: while a shard is down they pile up, and only the repeats of some are then given up.
  */
 final class MassCancels {
-    /** While a trader has more unanswered, one that a later cancel of its session covers is not repeated. */
+    /** While a shard is down and a trader has more unanswered, one that a later cancel of its session covers is not repeated. */
     static final int COVERED_MAX = 10_000;
 
     /** A session with this many unanswered is not read for a while. */
@@ -119,7 +119,7 @@ final class MassCancels {
         int unanswered = byTrader.getOrDefault(cancel.orders.trader(), 0);
         Origin own = cancel.request.origin();
         Origin later = newest.getOrDefault(cancel.series(), own);
-        if (unanswered > COVERED_MAX && later.sequence() > own.sequence()) {
+        if (unanswered > COVERED_MAX && !front.ready() && later.sequence() > own.sequence()) {
             String why = "a shard has yet to confirm this mass cancel; your later one, " + later.id()
                     + ", covers its orders and is answered for both";
             finish(cancel, () -> cancel.session.answers().rejectMessage(own, Answers.NOT_ACCEPTED, why));

@@ -84,10 +84,10 @@
  *   <li>An engine that makes no progress on a ResendRequest for 10 s is logged out.
  *   <li>Each API thread holds up to 20,000 of a trader's cancels from closed connections while they wait for a leader.
  *       Any more are left to the engine's replay.
- *   <li>Mass cancels are never refused either. While over 10,000 of a trader's wait on one API thread, one that a later
- *       cancel of its connection covers gets BusinessMessageReject reason 0, which names that cancel. With 20,000
- *       unanswered, the router stops reading the session for a while. Past 40,000, those from closed connections are
- *       left to the engine's replay.
+ *   <li>Mass cancels are never refused either. While a shard is down and over 10,000 of a trader's wait on one API
+ *       thread, one that a later cancel of its connection covers gets BusinessMessageReject reason 0, which names that
+ *       cancel. With 20,000 unanswered, the router stops reading the session for a while. Past 40,000, those from closed
+ *       connections are left to the engine's replay.
  *   <li>Past 1,000 refused replacements and cancels on a connection, or 1,000 of a trader's open orders on a shard, an
  *       unknown ClOrdID always gets reason 1.
  *   <li>An order remembers 10,000 ClOrdIDs of old replacements that do not count up one by one. After that, a number

@@ -420,7 +420,7 @@ final class LedgerFront extends UnreliableFront {
 
     @Override
     public boolean ready() {
-        return true;
+        return !down;
     }
 
     @Override
