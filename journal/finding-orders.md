@@ -25,6 +25,29 @@ Storing 500,000 orders took 6.2 and 5.1 µs of CPU for each without the sieve, a
 
 An earlier release's archive gets its rows in the background. Doing that at the start would have kept a large router down for minutes.
 
+### What a search costs traders
+
+One router, which therefore both led and searched, kept ten million orders that had ended with no child. It took `desk-peak`'s traffic, and shared twelve cores with the venues and the load.
+After a warm-up of 18 s, windows of 6 s had no searcher, one and eight in turn, three times. Each searcher asked again at once, and two thirds of the searches read every row. One more trader listed ten of its own orders about 45 times a second.
+
+Searches first shared a thread with traders' lists and the catch-ups of their streams, so those waited for a step of every search. Searches and reports now have their own (`4cd97fe4`).
+Each half of the table is one run, which was not audited. Times are the median and the p99 in ms.
+
+| Thread | Searchers | To acknowledgement | `ioc` to done | A trader's list | A search by `clientOrderId` |
+|---|--:|--:|--:|--:|--:|
+| Shared | 0 | 1.4 and 3.9 | 16.8 and 69 | 2.0 and 4.5 | |
+| Shared | 1 | 1.4 and 7.7 | 17.1 and 77 | 3.1 and 8.4 | 106 and 121 |
+| Shared | 8 | 1.4 and 6.8 | 17.0 and 82 | 15.1 and 25.8 | 606 and 845 |
+| Own | 0 | 1.5 and 4.8 | 16.8 and 80 | 2.0 and 4.5 | |
+| Own | 1 | 1.9 and 9.1 | 18.8 and 81 | 2.3 and 10.8 | 112 and 137 |
+| Own | 8 | 1.7 and 9.1 | 18.0 and 77 | 2.2 and 7.9 | 625 and 766 |
+
+A lone searcher's slowest page took 156 ms. Searchers share one thread, so eight of the worst searches at once miss the 200 ms.
+
+**Searching is not quite free.** Without a pause, it adds 3 to 4 ms to the acknowledgement's p99. The p99 to done is within its noise, since windows with no searcher gave 64 to 86 ms.
+The medians rose by up to 0.4 and 2 ms with the own thread and hardly at all with the shared one. One run of each cannot tell whether the thread is the cause.
+The cost was not traced. The first suspect is garbage, since the worst search copies its 120 MB of rows onto the heap. Reading them into one buffer has not been tried.
+
 ## The report
 
 Sums kept at the time of writing would answer at once. But every order would pay for them, and with thousands of contracts a row for each minute and contract is hardly smaller than the orders.
