@@ -1,7 +1,7 @@
 package io.crossvenue.router.front;
 
-import io.crossvenue.core.Refusal;
-import io.crossvenue.core.Refusal.Kind;
+import static io.crossvenue.router.front.Futures.map;
+
 import io.crossvenue.core.Time;
 import io.crossvenue.core.cancel.CancelAllBars.RequestName;
 import io.crossvenue.core.cancel.Lease;
@@ -45,7 +45,6 @@ import io.crossvenue.router.call.Notice;
 import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.clock.MajorityClock;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,18 +59,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A {@link Front} that sends each change to the leader of its shard, and each read to one of the shard's replicas. */
 public final class ClusterFront implements Front {
-    private static final int PAGE_MAX = 1_000;
-
     private final Loop loop;
     private final MajorityClock clock;
     private final List<ShardClient> shards = new ArrayList<>();
     private final DeskView view;
+    private final ShardDispatch dispatch;
+    private final OrderPaging paging;
     private final DeskCalls deskCalls;
     private final StreamHold hold;
     private final Supplier<CompletableFuture<Boolean>> othersReachShard0;
     private final long source;
     private long changes;
-    private String cluster = "";
 
     /** The replicas on this router. */
     public interface OwnReplicas {
@@ -95,19 +93,20 @@ public final class ClusterFront implements Front {
             shards.add(new ShardClient(host, loop, membership, shard));
         }
         view = new DeskView(loop, shards);
+        dispatch = new ShardDispatch(shards, view);
+        paging = new OrderPaging(dispatch);
         deskCalls = new DeskCalls(
                 loop,
                 random,
                 membership.shards(),
-                (shard, by, call, timing) -> call(shard, by, call, timing, Notice.DeskAt.class),
+                (shard, by, call, timing) -> dispatch.call(shard, by, call, timing, Notice.DeskAt.class),
                 view,
                 clock::micros);
     }
 
     /** Call it on the loop, once the cluster's identity is known. */
     public void link(String identity, Peers peers, OwnReplicas own) {
-        cluster = identity;
-        shards.forEach(shard -> shard.link(peers, own));
+        dispatch.link(identity, peers, own);
     }
 
     /** Call it on the loop. */
@@ -153,7 +152,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public int shardOf(String contract) {
-        return OrderIds.shardOfContract(contract, shards.size());
+        return dispatch.shardOf(contract);
     }
 
     @Override
@@ -161,7 +160,7 @@ public final class ClusterFront implements Front {
         // Only these are dated by their arrival at this router, and by nothing that their clients say.
         boolean datedHere = timing.date().source() > 0 && timing.epoch() == null;
         long waitedNs = datedHere ? Math.max(0, clockMicros() - timing.date().latestMicros()) * 1_000 : 0;
-        return on(
+        return dispatch.on(
                 shardOf(key.contract()),
                 key.trader(),
                 client -> client.calls.call(
@@ -172,26 +171,30 @@ public final class ClusterFront implements Front {
     public CompletableFuture<Order> ruleOut(
             SessionEpoch epoch, OrderKey key, @Nullable Terms terms, @Nullable FirstSentOrders own) {
         return map(
-                one(shardOf(key.contract()), key.trader(), new Call.RuleOut(key, terms, own), Timing.NONE.in(epoch)),
+                dispatch.one(
+                        shardOf(key.contract()),
+                        key.trader(),
+                        new Call.RuleOut(key, terms, own),
+                        Timing.NONE.in(epoch)),
                 Accepted::order);
     }
 
     @Override
     public CompletableFuture<Accepted> cancel(Trader viewer, OrderRef order, @Nullable String cancelId) {
-        return on(
-                shardOf(order),
+        return dispatch.on(
+                dispatch.shardOf(order),
                 viewer.name(),
                 client -> client.change(viewer.name(), new Call.Cancel(owner(viewer), order, cancelId), Timing.NONE));
     }
 
     @Override
     public CompletableFuture<CancelledById> cancelOrBar(OrderKey key) {
-        return on(shardOf(key.contract()), key.trader(), client -> client.cancelOrBar(key));
+        return dispatch.on(shardOf(key.contract()), key.trader(), client -> client.cancelOrBar(key));
     }
 
     @Override
     public CompletableFuture<?> cancelAll(OrderSelection orders, RequestName name, TokenRange behind, Timing timing) {
-        List<Integer> asked = orders.contract().isEmpty() ? allShards() : List.of(shardOf(orders.contract()));
+        List<Integer> asked = orders.contract().isEmpty() ? dispatch.numbers() : List.of(shardOf(orders.contract()));
         return saveOn(asked, orders.trader(), new Call.CancelAll(orders, name, behind), timing)
                 .outcome();
     }
@@ -206,32 +209,28 @@ public final class ClusterFront implements Front {
                 CompletableFuture<?> unused = shard.calls.call(trader, prolong, timing, Function.identity());
             }
         }
-        ShardTally tally = saveOn(allShards(), trader, new Call.RenewLease(lease), timing);
+        ShardTally tally = saveOn(dispatch.numbers(), trader, new Call.RenewLease(lease), timing);
         var patience = loop.schedule(lease.ttlMillis() * Time.MILLIS / 4, tally::stopWaiting);
         Futures.when(tally.outcome(), saved -> patience.cancel(), refusal -> patience.cancel());
         return tally.outcome();
     }
 
     private ShardTally saveOn(List<Integer> asked, String by, Call call, Timing timing) {
-        return new ShardTally(asked, shard -> call(shard, by, call, timing, Notice.Saved.class));
-    }
-
-    private List<Integer> allShards() {
-        return IntStream.range(0, shards.size()).boxed().toList();
+        return new ShardTally(asked, shard -> dispatch.call(shard, by, call, timing, Notice.Saved.class));
     }
 
     @Override
     public CompletableFuture<Accepted> amend(Trader viewer, OrderRef order, Amendment amendment, Timing timing) {
-        return on(
-                shardOf(order),
+        return dispatch.on(
+                dispatch.shardOf(order),
                 viewer.name(),
                 client -> client.change(viewer.name(), new Call.Amend(owner(viewer), order, amendment), timing));
     }
 
     @Override
     public CompletableFuture<Order> order(Trader viewer, OrderRef order) {
-        return read(
-                shardOf(order),
+        return dispatch.read(
+                dispatch.shardOf(order),
                 viewer.name(),
                 new Call.Get(viewer.seesAll() ? "" : viewer.name(), order),
                 ShardReads.CONFIRMED,
@@ -242,8 +241,8 @@ public final class ClusterFront implements Front {
     public CompletableFuture<Order> settleByHand(
             String by, String childId, List<Execution> fills, String note, boolean route, Timing timing) {
         return map(
-                one(
-                        shardOf(new OrderRef.ById(OrderIds.parentOf(childId))),
+                dispatch.one(
+                        dispatch.shardOf(new OrderRef.ById(OrderIds.parentOf(childId))),
                         by,
                         new Call.SettleByHand(childId, fills, note, route),
                         timing),
@@ -252,19 +251,21 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Order> resume(String by, String orderId, Timing timing) {
-        return map(one(shardOf(new OrderRef.ById(orderId)), by, new Call.Resume(orderId), timing), Accepted::order);
+        return map(
+                dispatch.one(dispatch.shardOf(new OrderRef.ById(orderId)), by, new Call.Resume(orderId), timing),
+                Accepted::order);
     }
 
     @Override
     public CompletableFuture<?> waive(String by, String venue, Timing timing) {
         return Futures.all(IntStream.range(0, shards.size())
-                .mapToObj(shard -> call(shard, by, new Call.Waive(venue), timing, Notice.Saved.class))
+                .mapToObj(shard -> dispatch.call(shard, by, new Call.Waive(venue), timing, Notice.Saved.class))
                 .toList());
     }
 
     @Override
     public CompletableFuture<Page> orders(String trader, boolean openOnly, Cursor from, int limit) {
-        return page(
+        return paging.page(
                 from,
                 Long.MAX_VALUE,
                 limit,
@@ -274,25 +275,12 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> findOrders(String by, OrderFilter filter, Cursor from, int limit) {
-        try {
-            List<Long> positions = positions(from, Long.MAX_VALUE);
-            List<CompletableFuture<Notice.Matches>> parts = allShards().stream()
-                    .map(shard -> read(
-                            shard,
-                            by,
-                            new Call.Find(filter, positions.get(shard), limit),
-                            ShardReads.CONFIRMED,
-                            Notice.Matches.class::cast))
-                    .toList();
-            return map(Futures.all(parts), all -> Pages.matches(all, limit));
-        } catch (Refusal refusal) {
-            return CompletableFuture.failedFuture(refusal);
-        }
+        return paging.find(by, filter, from, limit);
     }
 
     @Override
     public CompletableFuture<Notice.Tallied> tallyExecution(int shard, Call.TallyExecution slice) {
-        return read(shard, "", slice, ShardReads.CONFIRMED, Notice.Tallied.class::cast);
+        return dispatch.read(shard, "", slice, ShardReads.CONFIRMED, Notice.Tallied.class::cast);
     }
 
     @Override
@@ -302,7 +290,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> allFinishedOrders(long tradedSinceMicros, Cursor from, int limit) {
-        return page(
+        return paging.page(
                 from,
                 0,
                 limit,
@@ -312,25 +300,19 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<Page> finishedOrders(String owner, Cursor from, int limit, boolean whole) {
-        return page(from, 0, limit, after -> new Call.Finished(owner, after, limit, 0, whole), Pages::finished);
+        return paging.page(from, 0, limit, after -> new Call.Finished(owner, after, limit, 0, whole), Pages::finished);
     }
 
     @Override
     public CompletableFuture<Cursor> booked() {
         return map(
-                callEveryShard(new Call.ReadIndex(), Notice.Confirmed.class),
+                dispatch.callEveryShard(new Call.ReadIndex(), Notice.Confirmed.class),
                 all -> new Cursor(all.stream().map(Notice.Confirmed::version).toList()));
     }
 
     @Override
     public CompletableFuture<?> checkHeard(String owner, long beforeMicros) {
-        return callEveryShard(new Call.CheckHeard(owner, beforeMicros), Notice.Saved.class);
-    }
-
-    private <N extends Notice> CompletableFuture<List<N>> callEveryShard(Call call, Class<N> answer) {
-        return Futures.all(IntStream.range(0, shards.size())
-                .mapToObj(shard -> call(shard, "", call, answer))
-                .toList());
+        return dispatch.callEveryShard(new Call.CheckHeard(owner, beforeMicros), Notice.Saved.class);
     }
 
     @Override
@@ -338,7 +320,7 @@ public final class ClusterFront implements Front {
         return new OrderStream(
                 trader,
                 shards.stream().<OrderStream.Source>map(shard -> shard.reads).toList(),
-                from.positions().isEmpty() ? List.of() : positions(from, StreamPosition.FROM_NOW),
+                from.positions().isEmpty() ? List.of() : paging.positions(from, StreamPosition.FROM_NOW),
                 hold,
                 listener);
     }
@@ -347,22 +329,23 @@ public final class ClusterFront implements Front {
     public CompletableFuture<OpenedSession> openSession(
             FixSession.Id id, long connection, boolean reset, Timing timing) {
         return map(
-                call(0, id.trader(), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
+                dispatch.call(
+                        0, id.trader(), new Call.OpenSession(id, connection, reset), timing, Notice.SessionWas.class),
                 was -> new OpenedSession(was.session(), was.epoch()));
     }
 
     @Override
     public CompletableFuture<SavedSessions> saveSessions(List<FixSession> sessions) {
         return map(
-                call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
+                dispatch.call(0, "", new Call.SaveSessions(sessions), Notice.SessionsSaved.class),
                 saved -> new SavedSessions(saved.displaced(), saved.notAlone()));
     }
 
     @Override
     public void recallEpochs(FixSession.Id id) {
         for (int shard = 1; shard < shards.size(); shard++) {
-            CompletableFuture<?> unused = call(shard, "", new Call.ShowEpoch(id), Notice.EpochIs.class)
-                    .thenCompose(seen -> call(0, "", new Call.RecallEpoch(seen.epoch()), Notice.Saved.class));
+            CompletableFuture<?> unused = dispatch.call(shard, "", new Call.ShowEpoch(id), Notice.EpochIs.class)
+                    .thenCompose(seen -> dispatch.call(0, "", new Call.RecallEpoch(seen.epoch()), Notice.Saved.class));
         }
     }
 
@@ -376,15 +359,9 @@ public final class ClusterFront implements Front {
         return readPositions(new Call.SumPositions(by, trader, contract));
     }
 
-    private <N extends Notice> CompletableFuture<List<N>> readEveryShard(Call query, Class<N> answer) {
-        return Futures.all(allShards().stream()
-                .map(shard -> read(shard, "", query, ShardReads.CONFIRMED, answer::cast))
-                .toList());
-    }
-
     private CompletableFuture<PositionPage> readPositions(Call query) {
         return map(
-                readEveryShard(query, Notice.PositionsAre.class),
+                dispatch.readEveryShard(query, Notice.PositionsAre.class),
                 all -> new PositionPage(
                         all.stream().flatMap(part -> part.rows().stream()).toList(),
                         all.stream().map(Notice.PositionsAre::retired).reduce(RetiredTotal.NONE, RetiredTotal::plus),
@@ -395,19 +372,19 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<List<Stakes>> stakes(String trader, long sinceMicros) {
         return map(
-                readEveryShard(new Call.ShowStakes(trader, sinceMicros), Notice.StakesAre.class),
+                dispatch.readEveryShard(new Call.ShowStakes(trader, sinceMicros), Notice.StakesAre.class),
                 all -> all.stream().map(Notice.StakesAre::stakes).toList());
     }
 
     @Override
     public CompletableFuture<Accepted> closeFor(String operator, OrderKey key, Terms terms, Timing timing) {
-        return one(shardOf(key.contract()), operator, new Call.Submit(key, terms), timing);
+        return dispatch.one(shardOf(key.contract()), operator, new Call.Submit(key, terms), timing);
     }
 
     @Override
     public CompletableFuture<Map<String, VenueFunds.Balance>> balances() {
         return map(
-                callEveryShard(new Call.ShowBalances(), Notice.BalancesAre.class),
+                dispatch.callEveryShard(new Call.ShowBalances(), Notice.BalancesAre.class),
                 all -> all.stream()
                         .flatMap(shard -> shard.balances().entrySet().stream())
                         .collect(Collectors.toMap(
@@ -418,7 +395,7 @@ public final class ClusterFront implements Front {
 
     @Override
     public CompletableFuture<MergedBook> book(String contract, Outcome outcome, int depth) {
-        return read(
+        return dispatch.read(
                 shardOf(contract),
                 "",
                 new Call.ShowBook(contract, outcome, depth),
@@ -429,13 +406,13 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<Quote> quote(String trader, String contract, Terms terms) {
         return map(
-                call(shardOf(contract), "", new Call.ShowQuote(trader, contract, terms), Notice.QuoteIs.class),
+                dispatch.call(shardOf(contract), "", new Call.ShowQuote(trader, contract, terms), Notice.QuoteIs.class),
                 Notice.QuoteIs::quote);
     }
 
     @Override
     public CompletableFuture<ShardHealth> health(int shard) {
-        return map(call(shard, "", new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
+        return map(dispatch.call(shard, "", new Call.ShowHealth(), Notice.HealthIs.class), Notice.HealthIs::health);
     }
 
     @Override
@@ -446,13 +423,14 @@ public final class ClusterFront implements Front {
     @Override
     public CompletableFuture<?> checkCarried(DeskVersion basis, Adjustment adjustment) {
         int shard = shardOf(adjustment.contract());
-        return call(shard, "", new Call.AwaitDesk(basis), Notice.DeskAt.class)
-                .thenCompose(current -> call(shard, "", new Call.CheckCarried(adjustment), Notice.DeskAt.class));
+        return dispatch.call(shard, "", new Call.AwaitDesk(basis), Notice.DeskAt.class)
+                .thenCompose(
+                        current -> dispatch.call(shard, "", new Call.CheckCarried(adjustment), Notice.DeskAt.class));
     }
 
     @Override
     public CompletableFuture<?> checkRetirement(String contract) {
-        return call(shardOf(contract), "", new Call.CheckRetirement(contract), Notice.DeskAt.class);
+        return dispatch.call(shardOf(contract), "", new Call.CheckRetirement(contract), Notice.DeskAt.class);
     }
 
     @Override
@@ -511,77 +489,7 @@ public final class ClusterFront implements Front {
         return othersReachShard0.get();
     }
 
-    private CompletableFuture<Page> page(
-            Cursor from, long start, int limit, Function<Long, Call> call, Pages.Join join) {
-        try {
-            Refusal.require(limit >= 1 && limit <= PAGE_MAX, "limit must be from 1 to " + PAGE_MAX);
-            List<Long> positions = positions(from, start);
-            List<CompletableFuture<List<Order>>> parts = IntStream.range(0, shards.size())
-                    .mapToObj(shard -> orders(shard, call.apply(positions.get(shard))))
-                    .toList();
-            return map(Futures.all(parts), all -> join.of(positions, all, limit));
-        } catch (Refusal refusal) {
-            return CompletableFuture.failedFuture(refusal);
-        }
-    }
-
-    private CompletableFuture<List<Order>> orders(int shard, Call call) {
-        String by = call instanceof Call.Newest list ? list.owner() : "";
-        return read(shard, by, call, ShardReads.CONFIRMED, many -> ((Notice.Many) many).orders());
-    }
-
-    private List<Long> positions(Cursor from, long start) {
-        Refusal.require(
-                from.positions().isEmpty()
-                        || (from.positions().size() == shards.size()
-                                && from.positions().stream()
-                                        .allMatch(each -> each >= 0 || start == StreamPosition.FROM_NOW)),
-                "cursor is not one that this cluster gave out");
-        return from.positions().isEmpty() ? Collections.nCopies(shards.size(), start) : from.positions();
-    }
-
-    private CompletableFuture<Accepted> one(int shard, String by, Call call, Timing timing) {
-        return on(shard, by, client -> client.calls.call(by, call, timing, ShardClient::accepted));
-    }
-
-    private <T extends Notice> CompletableFuture<T> call(int shard, String by, Call call, Class<T> answer) {
-        return call(shard, by, call, Timing.NONE, answer);
-    }
-
-    private <T extends Notice> CompletableFuture<T> call(
-            int shard, String by, Call call, Timing timing, Class<T> answer) {
-        return on(shard, by, client -> client.calls.call(by, call, timing, answer::cast));
-    }
-
-    private <T> CompletableFuture<T> read(int shard, String by, Call query, long version, Function<Notice, T> result) {
-        return on(shard, by, client -> client.reads.read(by, query, version, result));
-    }
-
-    private <T> CompletableFuture<T> on(int shard, String by, Function<ShardClient, CompletableFuture<T>> request) {
-        if (cluster.isEmpty()) {
-            return CompletableFuture.failedFuture(
-                    new Refusal(Kind.UNAVAILABLE, "this router is still recovering from its peers"));
-        } else if (shard < 0 || shard >= shards.size()) {
-            return CompletableFuture.failedFuture(new Refusal(Kind.NOT_FOUND, "unknown order"));
-        } else if (!view.knowsKeys() && desk().trader(by) != null) {
-            return CompletableFuture.failedFuture(DeskCalls.cannotTell(view.doubt()));
-        }
-        return request.apply(shards.get(shard));
-    }
-
-    private int shardOf(OrderRef order) {
-        return order instanceof OrderRef.ByKey byKey
-                ? shardOf(byKey.key().contract())
-                : OrderIds.shardOfOrder(cluster, ((OrderRef.ById) order).orderId());
-    }
-
     private static String owner(Trader viewer) {
         return viewer.operator() ? "" : viewer.name();
-    }
-
-    private static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
-        CompletableFuture<R> mapped = future.newIncompleteFuture();
-        Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);
-        return mapped;
     }
 }

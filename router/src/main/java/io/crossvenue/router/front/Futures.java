@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Futures that fail with a bare {@link Refusal}, which {@code thenApply} and {@code allOf} would wrap. */
 final class Futures {
@@ -32,5 +33,11 @@ final class Futures {
                 none -> all.complete(parts.stream().map(CompletableFuture::join).toList()),
                 all::completeExceptionally);
         return all;
+    }
+
+    static <T, R> CompletableFuture<R> map(CompletableFuture<T> future, Function<T, R> change) {
+        CompletableFuture<R> mapped = future.newIncompleteFuture();
+        Futures.when(future, value -> mapped.complete(change.apply(value)), mapped::completeExceptionally);
+        return mapped;
     }
 }
