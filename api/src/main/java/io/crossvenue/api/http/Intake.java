@@ -8,7 +8,7 @@ import java.util.Deque;
 
 /**
  * Lets one API thread begin only a slice of submits in each turn. That keeps its turns short in an overload, so that
- * cancels, streams, logons and health checks stay quick. Otherwise traders would take the router for dead, and their moves
+ * cancels, streams and logons stay quick. Otherwise those would time out, and the traders who then move
  * would keep every router overloaded. A connection waits with one request at most, which bounds the queue.
  */
 final class Intake {

@@ -217,6 +217,23 @@ class ShardClientTest {
         assertThat(client.calls.flooded()).isTrue();
     }
 
+    @Test
+    @SuppressWarnings("FutureReturnValueIgnored")
+    void aWaitForTheFrontsOwnThreadShowsAJamThoughTheLeaderIsQuick() {
+        showThatNoBacklogWaits();
+        Order order = Finished.range(1, 1).get(0);
+        Call submit = new Call.Submit(order.key(), TERMS);
+        for (int step = 0; step < 70 && !client.calls.flooded(); step++) {
+            for (int each = 0; each < 100; each++) {
+                client.calls.call("ann", submit, Timing.NONE, JamDetector.SLOW_NS, Function.identity());
+            }
+            submitsAtTheLeader().forEach(id -> leader.say(new Notice.One(id, order, true)));
+            run(100);
+        }
+
+        assertThat(client.calls.flooded()).isTrue();
+    }
+
     private void showThatNoBacklogWaits() {
         run(3_000);
     }
