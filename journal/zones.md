@@ -71,6 +71,7 @@ We did not trace the three `late-final` orders of the earlier run, and none recu
 
 Six and nine routers miss it here. With nine, each new leader was in place about 70 ms after its followers had lost the link. But the cores were nearly full, and gaps of up to 191 ms came with no failover, while killed routers started.
 The longest gap followed the loss of a zone that led two shards.
+Nine routers also missed it at 200 orders and 20,000 updates a second, with 304 ms (seed 9213). They still used 8.7 cores, so little of that is for the traffic. We did not profile it.
 
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
 for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.
