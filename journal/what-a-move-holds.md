@@ -25,6 +25,9 @@ The hold had rules of its own, and four faults were found in them within a day:
 A child's likely size is what the ledger has at risk, or the least that its level has shown since its last report, or nothing once its cancel has been refused.
 Only the venue's times count, since a feed can be ahead of the reports or behind them. A level that was empty before the child arrived says nothing, and nor does one that emptied after our cancel could have arrived.
 
+If a level shows less than all the desk's children there, the oldest are taken to have filled. That is traced through 64 of them, and only while none is on its way in or out.
+An order whose children all seem gone does not count among the eight that may pass size over before a newer order takes it.
+
 A feed proves no fill, so the child's own size stays reserved, and the venue is asked. If it answers that the child is live, the feed is ignored for that child. Otherwise a feed that leaves out deep levels would keep a child from ever moving.
 
 A hold now lasts for at most a second. It used to end when its order was marked as paused, which did not happen if the order was paused already.
@@ -34,3 +37,11 @@ A fill that other firms' size hides, and whose report is late, still leaves a ho
 ## Tests
 
 `OlderOrdersFirstTest` has a case for each of these. Seed 7731907 of `price-run` and `sick-venue` now passes, though any change gives a seed another course.
+
+These runs were made before shortfalls were traced through a level. `sick-venue`, `price-run`, `busy-shard` and `standing-disconnect` passed the audit on simulated seeds 8802101 to 8802110.
+The table pairs seeds 41001 to 41003 with 0.4.0, with standard errors. Three seeds cannot show a change of 1% in surplus.
+
+| | Surplus | `fillShare`, points | `orderFillShare`, points |
+|---|--:|--:|--:|
+| `standing-book` | +0.2 ± 1.7% | +1.4 ± 0.7 | +0.8 ± 0.3 |
+| `hot-contract` | -0.9 ± 0.8% | +0.4 ± 0.8 | +0.6 ± 0.5 |

@@ -127,6 +127,16 @@ public final class OwnBook {
         return level == null ? 0 : level.sizeOf(resting);
     }
 
+    /** The most that a displayed level can have of a resting child, beside the desk's children that are queued behind it. */
+    public long mostShownOf(Own resting, long displayed) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        if (level == null || displayed >= level.total() || !showsOwn(resting.side(), resting.price())) {
+            return displayed;
+        }
+        long gone = level.shortfallReaching(resting, level.total() - displayed);
+        return Math.min(displayed, Math.max(0, level.sizeOf(resting) - gone));
+    }
+
     /** A new child joins the back of a level that shows this much. Call it once the child has been added. */
     public void joinsQueue(Own resting, long displayed) {
         OwnLevel level = restingAt(resting.side(), resting.price());

@@ -16,6 +16,9 @@ public final class OwnLevel {
     private static final Comparator<Sized> LARGEST_FIRST =
             Comparator.comparingLong(Sized::size).reversed().thenComparing(Sized::childId);
 
+    /** A shortfall is traced through so many children, so that a look at a long queue stays cheap. */
+    private static final int TRACED_MAX = 64;
+
     private final int price;
     private final Map<Own, Long> sizes = new LinkedHashMap<>(2);
     /** Those whose size is not 0. */
@@ -81,6 +84,21 @@ public final class OwnLevel {
     /** The one that a taker meets first. */
     Own first() {
         return sizes.keySet().iterator().next();
+    }
+
+    /** How much of a shortfall is left for this child, since a venue fills the oldest first. */
+    long shortfallReaching(Own child, long shortfall) {
+        long left = shortfall;
+        int traced = 0;
+        for (Map.Entry<Own, Long> each : sizes.entrySet()) {
+            if (left <= 0 || traced++ == TRACED_MAX) {
+                break;
+            } else if (each.getKey().equals(child)) {
+                return left;
+            }
+            left -= each.getValue();
+        }
+        return 0;
     }
 
     QueuePlaces places() {

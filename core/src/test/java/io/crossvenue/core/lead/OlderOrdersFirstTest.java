@@ -294,6 +294,29 @@ class OlderOrdersFirstTest {
     }
 
     @Test
+    void ofTwoChildrenAtOnePriceTheFirstIsTakenToHaveFilled() {
+        shard.restOnA();
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(200, 100);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
+    @Test
+    void childrenThatHaveGoneDoNotCostTheNextOrderItsTurn() {
+        for (int i = 0; i < 21; i++) {
+            shard.restOnA();
+        }
+        feedShowsAtTheChildsPrice(2_100, 100);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
+    @Test
     void aChildThatTheFeedLeavesOutMovesOnceItsVenueSaysThatItIsLive() {
         shard.restOnA();
         shard.waitMillis(600);

@@ -89,6 +89,8 @@ public record Moves(
         } else if (order.free() > 0) {
             scheduler.workOf(order).sizeWithoutOffer = 0;
             return Review.HAS_FREE_SIZE;
+        } else if (likelyLeft(order, order.unsettledChildren()) == 0) {
+            return Review.NOT_ASKED;
         }
         return reviewResting(order, sparing);
     }
@@ -267,7 +269,9 @@ public record Moves(
             long left = book != null && own.resting() && book.state() == Book.State.OPEN && !book.stale()
                     ? gateway.likelyLeft(
                             child,
-                            book.side(own.side()).sizeAt(own.price()),
+                            liquidity
+                                    .current(book)
+                                    .mostShownOf(own, book.side(own.side()).sizeAt(own.price())),
                             book.feed().caughtUpMicros())
                     : gateway.likelyLeft(child, Long.MAX_VALUE, 0);
             if (left < child.atRisk()) {
