@@ -14,3 +14,13 @@ Only the second run was read. Orders had fallen behind before the first pause. T
 That looks like a [storm of moving traders](../storms-of-moves.md), but the cause is not confirmed. The load was itself up to 5 s late, so it may be the clients that could not keep up.
 
 **Without TLS, the second row's code passed.** It refused about 10,000 orders, had no election, and drained within 5 s. So handshakes are where to look first.
+
+## Routers or traders
+That code also ran with TLS and the processes pinned apart, once each. In the runs above, the three routers had got one core between them, and the load 0.57 where it was read.
+
+| The three routers' cores | The load's | Outcome |
+|--:|---|---|
+| 1.0 | Eleven, shared with the venues. It used 1.0. | The audit passed, and every order had ended 20 s after the traffic. |
+| 0.67 | One of its own | 40 `late-final` and 761 `not-final`, with 14,400 open 30 s after the traffic. |
+
+So the traders' want of CPU is what kept the first storm going. That does not clear the routers, since with a third less they failed too.
