@@ -1,6 +1,6 @@
 # The price against 0.4.0
 
-The question was whether the quicker routing keeps 0.4.0's price: surplus within 1%, `fillShare` within a point, and `orderFillShare` within 0.3. It does on the simulated scenarios below, except for `big-night`'s surplus and one market of very large orders.
+The question was whether the quicker routing keeps 0.4.0's price: surplus within 1%, `fillShare` within a point, and `orderFillShare` within 0.3. It does on the simulated scenarios below, except for `big-night`'s surplus and one market of very large orders. [A later entry](where-surplus-went.md) traces both.
 
 ## Simulated pairs
 These are means over paired seeds, ± a standard error, with 20 traders and 20,000 updates a second. All but `failover` have one router.

@@ -63,7 +63,7 @@ All nine runs of `f273b42c` passed their audits. 0.4.0's `standing-book` had one
 | 42 | `desk-peak`: no slower to a venue | 1.7 against 2.4 | Met in every pair |
 
 The target for price lets surplus fall by 1%, `fillShare` by a point and `orderFillShare` by 0.3. It judges them on [paired simulated seeds](price-against-0.4.0.md), which these are not.
-These are the mean changes from 0.4.0 over the three real pairs. **`standing-book` lost more surplus than that in every pair**, which the simulated pairs do not show. The loss was not traced.
+These are the mean changes from 0.4.0 over the three real pairs. **`standing-book` lost more surplus than that in every pair**, which the simulated pairs do not show. The loss was [traced later](where-surplus-went.md).
 
 | Scenario | Surplus, % (range) | `fillShare`, points | `orderFillShare`, points |
 |---|--:|--:|--:|

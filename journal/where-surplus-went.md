@@ -1,0 +1,81 @@
+# Where the surplus went
+
+## The problem
+`standing-book` [lost 3.1% of surplus](timings-after-the-redesigns-fixes.md) against 0.4.0 on real processes. The simulated `big-night` [lost 9%](price-against-0.4.0.md), and two markets that we had not tuned to also failed the guard on price.
+The losses are real. Most of the surplus is what 0.4.0 won by being slow. One part was a flaw in the wait for refills, which `450e2265` fixes. **All four still miss the guard.**
+
+## Method
+We compared each order with itself in the other version, and rebuilt each contract's fair price from the seed. A fill's *luck* is its size times how far that price had moved in its favour since the submit.
+Luck is a free option: a stuck order gains the whole of a move in its favour, and its limit cuts off a move against it. The figure leaves out those losses, so it is an upper bound on what the delay won.
+
+Chance first hid everything, because the desk's trades shift the venues' random draws. One order of 150,000 met other books and moved a run's surplus by 3.5%.
+For these trials only, each contract drew its spreads and sizes from streams of its own, and levels kept their usual sizes. The real run of 0.4.0 was made before that, so the real rows are noisier.
+
+*Three contracts* is `standing-book`'s three busiest with their share of its load, its jump and its burst, for 20 s. *The crowd* and *ten times the sizes* are the untuned markets of [standing crowds](standing-crowds.md#results) and of [refills](waiting-for-refills.md#a-wait-with-no-cap-in-the-desks-own-units).
+
+## Which orders lose
+Figures are changes from 0.4.0, in per cent of its `ioc` orders' surplus. All but the first two rows are simulated.
+
+| Run | Code | Surplus | Luck | Where |
+|---|---|--:|--:|---|
+| `standing-book`, real, 12 cores, seed 930812 | Before | -4.3 | -3.6 | -3.3 is on the two busiest contracts. |
+| | After | -3.6 | -3.1 | |
+| Three contracts, seeds 1 to 3 | Before | -7.3 | -6.0 | -6.9 is on the busiest. Resting orders gain 6.2, which `surplusCents` leaves out. |
+| | After | -3.0 | -3.5 | |
+| The crowd, 61401 to 61403 | Before | -0.9 | -3.9 | These runs also predate the separate streams. Resting orders gain 4.6. |
+| The crowd, 71401 to 71403 | After | -4.0 | -3.3 | Standing orders gain on two seeds and lose 30 on the third, which was not traced. |
+| `big-night`, 41001 | After | -12.1 | -14.5 | -12.8 is on orders that 0.4.0 kept for over a second. |
+| `big-night`, 41003 | After | -9.3 | -14.3 | -9.6 is on such orders. |
+
+Those two seeds of `big-night` were chosen because the price falls during their rush. Three others of the rush alone gave +6, +21 and -25%, and filled 21 points more.
+
+## Two suspects
+We switched each off on the three contracts, before the fix.
+
+| Switched off | Surplus, % | Luck | p99, ms (was 110) | Verdict |
+|---|--:|--:|--:|---|
+| The rising price of moving a crowd aside | +5.3 | +4.1 | 213 | Our first guess was wrong: this mostly buys back luck, with time. |
+| Older resting orders are offered size first | +6.1 | +2.5 | 115 | This is a cause. But 0.4.0's newer orders [took that size out of turn](bugs/new-order-takes-before-an-older-one.md), so the rule stays. |
+
+## The flaw
+An order's wait followed only what it had taken itself. Once older orders were served first, a new one often found the books just emptied, and ended within milliseconds with nothing or a crumb.
+It now lasts for one round trip if the desk took size within its limit in the half second before it came (`RecentTakes`). `RefillsTest` has the cases.
+
+Each row has three seeds, paired with 0.4.0, ± a standard error. *Before* also lacks that day's fixes to moving orders' holds (`22bea90e`), and so does the trial in which every order stays, which shows the gain by itself. Every audit of the newer code was clean.
+
+| Market | An order stays | p99, ms | Surplus, % | `fillShare` | `orderFillShare` |
+|---|---|--:|--:|--:|--:|
+| Three contracts | Before | 110 | -7.3 ± 0.6 | -2.1 ± 0.7 | +2.5 ± 0.5 |
+| | One trip, whatever the desk took | 127 | -3.3 ± 1.6 | +0.9 ± 1.9 | +4.5 ± 0.6 |
+| | **One trip** | 119 | -2.9 ± 0.3 | +0.7 ± 1.7 | +4.3 ± 0.7 |
+| Ten times the sizes, fresh seeds | Before | 71 | -0.4 | -1.0 | -0.52 |
+| | **One trip** | 74 | -0.5 ± 0.2 | -0.5 ± 0.2 | -0.41 ± 0.09 |
+| | Two trips | 77 | -0.2 ± 0.3 | -0.4 ± 0.3 | -0.15 ± 0.04 |
+| The crowd, fresh seeds | **One trip** | 143 | -4.0 ± 0.9 | -1.6 ± 0.4 | +2.0 ± 0.7 |
+| | Two trips | 181 | -3.5 ± 1.3 | -0.2 ± 0.9 | +4.5 ± 0.8 |
+| `hot-contract` | Before | 82 | +0.3 ± 0.5 | +1.0 ± 0.8 | +0.9 ± 0.1 |
+| | **One trip** | 85 | +0.6 ± 0.7 | +1.3 ± 0.9 | +0.9 ± 0.2 |
+| | Two trips | 96 | +0.7 ± 0.7 | +1.4 ± 0.9 | +1.1 ± 0.2 |
+| `desk-peak` | Before | 71 | +0.2 ± 0.2 | +0.8 ± 0.5 | +0.4 ± 0.1 |
+| | **One trip** | 70 | +0.3 ± 0.1 | +0.9 ± 0.2 | +0.5 ± 0.1 |
+
+Two trips bring both untuned markets' fills within the guard, and cost `hot-contract` 11 ms. That trial came too late to be tested for this release, and is the next thing to try. The trials were not committed.
+
+The real runs of `standing-book` had a p99 of 1,561 ms for 0.4.0, 203 before the fix and 310 after. They are single runs beside other work. The last was slowest in its first five timed seconds, and its acknowledgements were slower too, so they do not show what the fix costs.
+
+## Issue 41's targets
+Times are p99s to done in ms. Real figures are from before `450e2265`: medians of [three quiet runs](timings-after-the-redesigns-fixes.md), unless the row says otherwise.
+
+| Target | Now | Designs measured |
+|---|---|---|
+| `desk-peak`: 80 | **Missed:** 84 real, 70 simulated | [Firm claims, queues and shorter waits](firm-claims.md); [reaching past a leg, and fewer doubts](free-reach.md) |
+| Its p99.9: under 500 | Met: 372 real | [Several rules for refills](waiting-for-refills.md) |
+| Its children: 2.1 | **Missed:** 2.15 real, 2.05 simulated | Firm claims; [gathering pieces of a tenth, and of a fifth](waiting-for-refills.md#small-pieces) |
+| `failover`: 95 | **Missed:** 211 in one crowded real run, 71 simulated | Only the general ones. It has had no design of its own, and was not traced. |
+| `hot-contract`: 100 | **Missed:** 106 and 115 in crowded real runs, 85 simulated | [The queue alone](crowds.md); firm claims alone; both |
+| `standing-book`: 130 | **Missed:** 176 real, 87 simulated | [Keeping a crowd aside](standing-book.md#making-the-work-follow-the-change); [a rising price, one venue, and fewer plans](standing-crowds.md) |
+| `big-night`: 100, with none refused | **Missed:** 1,569 real with 3 refused in three runs, 90 simulated | The queue with firm claims; [two ways to spare plans](crowds.md#what-a-rush-costs), in simulation only. The real rush's tail is untraced. |
+| Its `fillShare`: 0.3.0's | Not compared | |
+| `price-run`: 450 | **Missed:** 500 simulated | [Four](running-prices.md), of which two reach 406 by changing a promise |
+| `sick-venue`, paying for speed: 300 | Met in simulation: 250 | [Two](paying-for-speed.md) |
+| The price is kept, on simulated pairs | Met, **except for `big-night`'s surplus** | Those above |
