@@ -133,6 +133,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
 - [Levelling off past the limit](levelling-off.md)
 - [Storms of moving traders](storms-of-moves.md)
+- [Where the rate's targets stand](rate-targets.md)
 - [Mass expiries, kill switches and floods of fills](large-jobs.md)
 - [The rival: a PostgreSQL outbox](outbox.md)
 - [Overload](overload.md)

@@ -13,7 +13,7 @@ With half of the traders and three shards, 14 cores passed the audit. With all 1
 
 ## What the router added
 
-Each of these is fixed. [A later section](#what-the-tests-catch) says which parts of the fixes have a test, and which have none.
+Each of these is fixed. [A later section](#what-the-tests-catch) names their tests.
 
 | Fault | How it showed | The fix |
 |---|---|---|
@@ -48,14 +48,17 @@ Each part of a fix was taken out by itself, and its tests were run. These pass w
 
 The test of asking once was lost in `0efb35bc`, which rewrote its class, while this entry went on saying that every fix had one. `de3c8328` wrote it again.
 
-**No test in `router` or `api` catches the changes below.** With all of them made at once, those modules' 1,366 tests passed. The other modules' tests were not run.
+Six more parts had no test at first. They were taken out together, with the probes' thread, and these tests failed.
 
-- `LeaderCalls` stops telling `Throttle` of timeouts and refusals, and reports repeats as new orders. `ThrottleTest` makes those calls itself.
-- `AdmittingTransport` goes back to Netty's own loop. `ApiEventLoopTest` builds its loop itself.
-- `CATCH_UPS_MAX` goes back to 32. The test takes its expected number from that constant.
-- Catch-ups with large pages are no longer sent fewer at a time.
-- Every stream hears each word that its shard was quiet, however many streams there are.
-- The HTTP places that are kept from traders lose their bound of 1,000.
+| Taken out | The test that fails |
+|---|---|
+| Telling `Throttle` of timeouts and refusals, and which orders are repeats | Three cases of `ShardClientTest` |
+| `AdmittingTransport`'s use of `ApiEventLoop` | `ApiEventLoopTest` |
+| 512 catch-ups at a time | `ShardClientTest` |
+| Fewer catch-ups at a time if their pages are large | `ShardClientTest` |
+| Fewer words of a quiet shard for many streams | `ShardClientTest` |
+| The bound of 1,000 on the places kept from traders | `ConnectionRoomTest` |
+| The probes' thread | `ProbesTest` |
 
 ## Measured
 
@@ -74,20 +77,56 @@ These are `ten-desks` with 38 timed seconds on 32 AMD EPYC cores, one run each. 
 
 The last three had one, two and no elections. After the ramp, one load's `ioc` orders had a p99 of 130 to 250 ms in each 5 s before the burst. **The aim of none refused and a p99 under 200 ms is missed.**
 
+## Keeping a busy router in use
+
+Two thirds of `ten-desks` on 12 cores storms too. That copy has 12,000 traders, four shards, 20,000 contracts, 4,400 orders and 750,000 updates a second, 15 timed seconds and no burst. A load that counted its reasons showed why traders move.
+
+| Why they moved | The change |
+|---|---|
+| A probe waited for an API thread's turn. | A connection that begins with two probes moves to `ProbeThread`. Any other request sends it back, with its date. |
+| A thread with long turns had only old news of the leaders, so its router said that it was not ready. | The probes' thread has a front of its own. An API thread that is behind has no say, until it has been stuck for 10 s. |
+| Logons timed out, since they take several turns. **One failed line moves all of a floor's waiting traders.** | `Intake` begins only a slice of submits in each turn. |
+| Slow answers made traders open spare connections, until a mover's stream got 503. | About an eighth of the places are kept for each trader's first two connections. |
+
+The load's traders are unchanged. They could have been taught that a router which sends them reports is alive, but that would have made the test kinder and the router no better.
+
+"Moved" counts the submits that were repeated because their trader moved. Each row is one run, with heaps of 2 GB and 20,000 open files unless it says otherwise.
+
+| Run | Code | Withheld | Moved | Refused | `late-final` |
+|---|---|--:|--:|--:|--:|
+| The copy, seed 5101 | `dc6359e3`, before | | 444,747 | 88,508 | 337 |
+| | All but the slices | | 223,819 | 80,586 | 829 |
+| | All four | | 10,124 | 59,321 | **None** |
+| 32 cores, 38 s, seed 5110, 8 GB | Before | 72 | Over 150,000 | 94,563 | 5 |
+| | `7e025568`, the probes' thread alone | 27 | Under 100 | 21,686 | **None** |
+| 32 cores, 38 s, seed 5111 | The same | 5 | Under 300 | 28,704 | **None** |
+| 32 cores, all 60 s, seed 5111 | `fcf96b4f`, that and a new rule for jams | 277 | 1,370,469 | 320,176 | 11,104 |
+| | `6e3f2202`, all four | 134 | 55,440 | 136,068 | 76 |
+| The same, seed 5121 | All four | 13 | 171 | 49,914 | **None** |
+| 22 cores, all 60 s, seed 5122 | `a0d50939`, all but the slices | 23 | 3,448,405 | 370,070 | 6,926, and 1 `not-final` |
+| | That, with 0.4.0's trap limits of 0 | 6 | 3,330,113 | 362,692 | 9,106, and 2 `not-final` |
+| | All four | 3 | 921,217 | 245,367 | 304 |
+
+Two more runs on 32 cores were cut off before their audits: `7e025568` with 3,234 s withheld, and `a0d50939` with 306. The own front and the kept places were not measured apart, and the slices' effect on an ordinary burst was not measured.
+
+Two guesses were wrong. The probes' thread looked like the whole cure after two clean runs on a quiet host. And times to done of 30 to 80 s in clean runs looked like a stalled shard, but the report counts a refused order until the run's end.
+
 ## Still open
 
-A storm still begins when cold routers are offered the full rate at once, on cores that they share with the load and the venues. It ends once their code is compiled, but some orders have ended late by then.
-On 14 cores, which is under half of what the scenario needs, it lasted for the whole run. There the routers also reached their limit of open files, and connections timed out.
+`ten-desks` passed on 32 quiet cores. It still fails its audit if the host withholds time, or on 22 cores, and an end was heard up to 29 s after its acknowledgement. Two leads are left:
 
-This bug has no test. A storm needs turns that grow with the work, and probes and connections that fail because of them. Virtual time charges nothing for work and has no cold code, and the simulator's traders do not use the HTTP and FIX ports.
-A test there would have to invent those costs, and would then show only its own model. On real processes, the result depends on the machine.
+- **Streams are still refused.** In the run with 306 s withheld, all 1,178 failed lines were streams that got 503, most likely for want of a place. A limit of 20,000 files leaves 13,000 places, where the service file's limit leaves 39,000. No higher limit was tried.
+  A stream could take the place of another trader's idle spare connection.
+- **A refusal waits for a slice too.** On 22 cores hardly any 429 was repeated after the first 10 s, while 20,000 orders stayed open in one load of six. A trader with an open order moves at every alarm. Refusing a long queue outside the slices might empty it.
 
-The rehearsal could be extended to the HTTP and FIX ports, since it is their first seconds that set the traders moving.
+The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.
+
+The rehearsal was not extended to the HTTP and FIX ports. The worst storms outlasted the cold start by a minute, so it could only make them rarer.
 
 ## What failed
 
 - **The first `ApiEventLoop` spun** for 1 ms in each turn, since Netty's `hasTasks` counts those for the end of the turn. That cost about a core a router, and is in most of the runs on 14 cores.
-- **Slices of submits** (`2da323df`, reverted). An API thread began 32 to 128 submits in a turn, to keep its probes quick. On 14 cores the traders moved all the same, and new connections then took the threads' time.
+- **Slices of submits alone** (`2da323df`, reverted until probes had their own thread). An API thread began 32 to 128 submits in a turn, to keep its probes quick. On 14 cores the traders moved all the same, and new connections then took the threads' time.
   About 600 orders a second were acknowledged, and hardly any were refused.
 - **Eight API threads and six compilers,** at `8f5b7d77` with seed 4320, had 632 `late-final` and 143,545 refused, with 119 s withheld. That is no clear gain over the run of `4ddf210a` beside it, so it was not kept.
 - **Starting Java's flight recorder in a running router** made it compile everything again, and halved its rate.
