@@ -253,6 +253,33 @@ A model-run reviewer who wrote none of these changes compared each with what it 
 | `PositionCommandsTest` | The reviewer's own change: booking an undone id again must be refused. | The old test required a success that booked nothing. The position must still be unchanged. |
 | The outside check's 410 | Also its own: an order with no `enterBy` may get one with the code `dismissed`. | The manual promises that answer, so this was a false alarm in waiting. Such an order must now never enter. |
 
+## After dc6359e3
+A model-run reviewer who wrote none of these changes compared dc6359e3 with 51909726. It judged by reading, and planted no faults. It wrote the mends, and nobody else has checked those.
+No scenario changed, and nor did `lab.load`, so the traders of `ten-desks` move between routers as they did.
+
+| Check | What had changed | Verdict |
+|---|---|---|
+| `EndCheck`, after `sick-venue` seed 7731914 failed | It excuses the time between a venue's reading a cancel and its engine's taking it. | The old check was wrong, since it charged the router for the venue's queue. Both times are the venue's, and the excuse ends with the child. A late cancel, a late repeat and a needless one still fail. |
+| The report's `elections` | It counts elections that were won, and not the rise in terms. | As strict for the target of none, because each shard's last term counts if it rose at all. A comment now says that the target relies on that. Counts above 0 cannot be compared with those of earlier reports. |
+| `BotSessionTest`, mass cancels past the bound | Two tests replace one, since none is refused now. | Different by design, but **looser than needed.** Only one of 10,000 answers had to be an acceptance, no new cancel followed the outage, and nothing showed that reading went on. All three are checked now. |
+| `LedgerFront.ready` | It is false while the fake cluster is down, where it was always true. | As strict, and closer to a real front. |
+| `RoutingTest`, a claim and a lagging feed | The refill goes to the order that came early, which now waits for it. | Different by design, and as exact. No child may leave during the lag, and only one afterwards. |
+| `DeskHistoryTest` | Rows stay for 64 revisions, where they stayed for 16. | Different by design, and stricter, since it tries both sides of the bound. |
+| `OlderOrdersFirstTest`, `FailureDetectionTest` | Four marks went. | Stricter, with the same assertions. One case's feed now says that it has caught up, as a real one does. |
+| `StatementTest` | It reads through `StatementReader`. | Stricter, since that is the routers' own path. No expected row changed. |
+| `DailyListingsTest` | It lists 100 contracts at a time, as an upload does. | As strict. No assertion changed. |
+| `ShardClientTest` | It expects 512, and not the constant that it tests. | Stricter. |
+| `HostFaults` | It slows the searches' new thread too. | As strict. |
+| `CampaignTest` and its draws | Some seeds gain closes among busts, a named successor or too few sessions. | As strict for the 300 seeds, since those with closes among busts come on top. In a plain range of seeds, 6% now have only two traders. |
+| `ZoneLossTest` | New. | It does not replace the real run that failed. The real run that passed had 20 traders in place of 1,800, and 40 s more traffic, so it is **an easier test.** Both show only that orders end once a majority is back. |
+| The venues | An event can lower the number of sessions. | No kinder. |
+| The outside client | `--basic-terms` is gone. | As strict by default. It can no longer drive 0.1.0. |
+| `FewSessionsTest`, `LostHistoryTest`, `MoveTest`, `ReadinessTest`, `StalledRouterTest`, `RenamedTypesTest`, `TombstoneReplayTest` | Helpers were moved or renamed, and cases added. | As strict. |
+| Campaign seed 55200016 | The router changed, and `MoveTest` gained a case. | No check changed. |
+| Campaign seeds 61002781, 61002788 and 61004214 | Nothing changed, in the routers or in the checks. | They are listed as open bugs. |
+
+Five lines under "What no router can prevent" moved to the limits, because another design could avoid them. They follow from keeping FIX sessions on shard 0, saving revocations on any shard, giving each shard its own session at a venue, and freeing a refused ClOrdID at once.
+
 ## Claims of held-up children
 
 The audit's price check now counts [the claim of a child that filled late](bugs/audit-ignores-a-held-up-claim.md). No second reviewer has read this yet.

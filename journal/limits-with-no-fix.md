@@ -14,9 +14,6 @@ Each argument gives two situations in which the routers see the same and should 
 | An undated repeat of a forgotten order, whose venue was waived | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | A pull's router dies before it reaches a leader | If the shard had no child, or was cancelling each itself, [the others see the same](bugs/pull-hidden-by-a-logged-cancel.md) with and without the pull. | Any other pulled child stops the shard, and so does the router's return. |
-| Routers that are cut off together from shard 0 keep their FIX sessions | They [hear the same](bugs/sessions-deaf-to-shard-0.md) whether the others are dead or trading. If they are dead, a Logout ends every way to cancel. | No report is lost or wrong. Each comes once the partition ends. |
-| Another SenderCompID's order takes a refused ClOrdID | A refused name may be used again at once. The other engine's message may have waited in the network since before the refusal, or have been sent after it. No sequence number orders two engines' messages, and their clocks need not agree. | The refusal claims nothing about other engines, and every session hears of the order. |
-| A held-up FIX cancel with a wrong SendingTime ends a later order of its name | Its bytes and its arrival are those of a prompt cancel of that order, which must be obeyed. | An OrderID in the cancel. An order from a later Logon of the same engine is always spared. |
 
 Other limits have arguments of their own:
 
@@ -26,4 +23,15 @@ Other limits have arguments of their own:
 - [Going back to 0.3.0](going-back-to-an-earlier-release.md)
 - [A ClOrdID that is reused before its refusal is known to be read](bugs/refused-name-outlives-its-refusal.md)
 - [A pull that only a dead router knows of](bugs/pull-hidden-by-a-logged-cancel.md), also [after an upgrade from 0.1.0](bugs/pull-after-an-upgrade-from-0.1.0.md)
-- [Cancels after a power cut, with a shard still down](desk-leads.md)
+
+## Limits that follow from our design
+
+Another design could avoid these, so [the known issues](../docs/known-issues.md#limits-in-rare-cases) list them as limits. The arguments hold only while FIX sessions are kept on shard 0, and a refused ClOrdID may be used again at once.
+
+| Limit | Why this design has no fix | What limits the harm |
+|---|---|---|
+| Routers that are cut off together from shard 0 keep their FIX sessions | They [hear the same](bugs/sessions-deaf-to-shard-0.md) whether the others are dead or trading. If they are dead, a Logout ends every way to cancel. | No report is lost or wrong. Each comes once the partition ends. |
+| Another SenderCompID's order takes a refused ClOrdID | A refused name may be used again at once. The other engine's message may have waited in the network since before the refusal, or have been sent after it. No sequence number orders two engines' messages, and their clocks need not agree. | The refusal claims nothing about other engines, and every session hears of the order. |
+| A held-up FIX cancel with a wrong SendingTime ends a later order of its name | Its bytes and its arrival are those of a prompt cancel of that order, which must be obeyed. | An OrderID in the cancel. An order from a later Logon of the same engine is always spared. |
+
+The same goes for [cancels after a power cut, with a shard still down](desk-leads.md). They wait because any shard may have saved a key's revocation.

@@ -2,11 +2,14 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Mass cancels and leases in the cases that a healthy cluster seldom shows. */
 class BotSessionTest {
@@ -61,7 +64,12 @@ class BotSessionTest {
         cluster.down = false;
         bench.pass(1);
 
-        assertThat(alice.heard(35, 531)).filteredOn("35=r 531=7"::equals).hasSize(MassCancels.OF_SESSION_MAX + 1);
+        List<String> answers = alice.heard(35, 531);
+        assertThat(answers).filteredOn("35=r 531=7"::equals).hasSize(MassCancels.OF_SESSION_MAX + 1);
+        assertThat(answers)
+                .as("reading goes on, and only the unsupported cancel is refused")
+                .filteredOn(answer -> !answer.equals("35=r 531=7"))
+                .containsExactlyInAnyOrder("35=r 531=0", "35=8");
         assertThat(cluster.named("a").stop()).isNotNull();
     }
 
@@ -82,7 +90,14 @@ class BotSessionTest {
         cluster.down = false;
         bench.pass(1);
 
-        assertThat(alice.heard(35, 11, 531)).hasSize(MassCancels.COVERED_MAX).contains("35=r 11=last 531=7");
+        assertThat(alice.heard(35, 11, 531))
+                .hasSize(MassCancels.COVERED_MAX)
+                .doesNotHaveDuplicates()
+                .allMatch(answer -> answer.matches("35=r 11=\\w+ 531=7"))
+                .contains("35=r 11=last 531=7");
+
+        alice.send("q", "11=again|530=7|60=" + alice.time(0));
+        assertThat(alice.heard(35, 531)).containsExactly("35=r 531=7");
     }
 
     @Test
@@ -140,6 +155,35 @@ class BotSessionTest {
         heartbeat(leased, 6);
 
         assertThat(leased.closed).isFalse();
+    }
+
+    @Test
+    void heartbeatsRenewALeaseWhileThousandsOfCancelsWait() {
+        assertThat(renewalsBehindCancels(TradingSession.CANCELS_MAX - 1)).isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A session that is full of cancels is not read",
+            withExceptions = MultipleFailuresError.class)
+    void alsoOnceTheSessionIsFullOfThem() {
+        int renewals = renewalsBehindCancels(TradingSession.CANCELS_MAX);
+
+        assertSoftly(promise -> promise.assertThat(renewals).isPositive());
+    }
+
+    /** Counts them for longer than the lease lasts, while none of the cancels is answered. */
+    private int renewalsBehindCancels(int cancels) {
+        RawTrader leased = logOnWithLease();
+        cluster.answers.shut();
+        for (int n = 0; n < cancels; n++) {
+            leased.queue("F", "11=c" + n + "|41=none|37=K777|55=SNOW|54=1");
+        }
+        heartbeat(leased, 1);
+        int before = cluster.renewals;
+        heartbeat(leased, 7);
+        assertThat(leased.closed).isFalse();
+        return cluster.renewals - before;
     }
 
     private RawTrader logOnWithLease() {

@@ -63,7 +63,8 @@ final class Usage {
 
     private int elections() throws IOException {
         ElectionCount count = new ElectionCount(firstTerms);
-        terms().forEach(count::led); // CROSSVENUE_LOG may have kept the elections out of the logs.
+        // Any rise of a term counts at least once, whatever the logs say. The target of no elections relies on that.
+        terms().forEach(count::led);
         for (int id = 0; id < peakKb.length; id++) {
             // A killed router may have left half a character, which this encoding never refuses.
             try (Stream<String> lines =
