@@ -265,7 +265,8 @@ No scenario changed, and nor did `lab.load`, so the traders of `ten-desks` move 
 | `LedgerFront.ready` | It is false while the fake cluster is down, where it was always true. | As strict, and closer to a real front. |
 | `RoutingTest`, a claim and a lagging feed | The refill goes to the order that came early, which now waits for it. | Different by design, and as exact. No child may leave during the lag, and only one afterwards. |
 | `DeskHistoryTest` | Rows stay for 64 revisions, where they stayed for 16. | Different by design, and stricter, since it tries both sides of the bound. |
-| `OlderOrdersFirstTest`, `FailureDetectionTest` | Four marks went. | Stricter, with the same assertions. One case's feed now says that it has caught up, as a real one does. |
+| `OlderOrdersFirstTest`, `FailureDetectionTest` | Three marks went, and those cases are unchanged. | Stricter. |
+| `OlderOrdersFirstTest`, a child that the feed shows to have gone | Its mark went too, but its feed now dates each change, and its steps of 100 ms became 10. | **Looser.** The original still fails, and is not wrong: `FeedSession` lets an adapter deliver changes and date them later. It is back, marked, and listed as an open bug. With dates it also passes in steps of 100 ms, which is a new case. |
 | `StatementTest` | It reads through `StatementReader`. | Stricter, since that is the routers' own path. No expected row changed. |
 | `DailyListingsTest` | It lists 100 contracts at a time, as an upload does. | As strict. No assertion changed. |
 | `ShardClientTest` | It expects 512, and not the constant that it tests. | Stricter. |
@@ -276,7 +277,7 @@ No scenario changed, and nor did `lab.load`, so the traders of `ten-desks` move 
 | The outside client | `--basic-terms` is gone. | As strict by default. It can no longer drive 0.1.0. |
 | `FewSessionsTest`, `LostHistoryTest`, `MoveTest`, `ReadinessTest`, `StalledRouterTest`, `RenamedTypesTest`, `TombstoneReplayTest` | Helpers were moved or renamed, and cases added. | As strict. |
 | Campaign seed 55200016 | The router changed, and `MoveTest` gained a case. | No check changed. |
-| Campaign seeds 61002781, 61002788 and 61004214 | Nothing changed, in the routers or in the checks. | They are listed as open bugs. |
+| Campaign seeds 61002781, 61002788 and 61004214 | Nothing changed, in the routers or in the checks. | They are listed as open bugs. All three pass at b6de88ff, with no fix aimed at them, so they have probably only taken another course. They cannot serve as marked tests. |
 
 Five lines under "What no router can prevent" moved to the limits, because another design could avoid them. They follow from keeping FIX sessions on shard 0, saving revocations on any shard, giving each shard its own session at a venue, and freeing a refused ClOrdID at once.
 

@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
 class OlderOrdersFirstTest {
@@ -242,6 +243,37 @@ class OlderOrdersFirstTest {
     void noSizeIsKeptForAChildThatTheFeedShowsToHaveGone() {
         shard.restOnA();
         feedShowsAtTheChildsPrice(100, 0);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A change counts only once its feed has passed the child's last report",
+            withExceptions = AssertionError.class)
+    void norIfThatFeedHasNotSaidHowFarItHasGot() {
+        shard.restOnA();
+        int price = shard.a.child().price();
+        shard.a.shows(true, price, 100);
+        shard.waitMillis(100);
+        shard.a.shows(true, price, 0);
+        shard.waitMillis(100);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void norIfItWentLongBeforeTheOfferCame() {
+        shard.restOnA();
+        int price = shard.a.child().price();
+        shard.a.shows(true, price, 100);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(100);
+        shard.a.shows(true, price, 0);
+        shard.a.feedCatchesUp();
+        shard.waitMillis(100);
         offerTwoLevels();
 
         assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
