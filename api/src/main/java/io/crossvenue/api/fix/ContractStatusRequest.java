@@ -1,5 +1,6 @@
 package io.crossvenue.api.fix;
 
+import io.crossvenue.api.fix.report.Answers;
 import io.crossvenue.api.fix.request.ApplicationRequest;
 import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.ContractState;
@@ -19,15 +20,21 @@ record ContractStatusRequest(SessionContext sessionContext, ApplicationRequest.C
 
     void start() {
         if (request.subscribes()) {
-            answer(UNKNOWN, OptionalInt.empty(), "SubscriptionRequestType(263) must be 0 (snapshot)");
+            refuse(Answers.NOT_ACCEPTED, "SubscriptionRequestType(263) must be 0 (snapshot)");
         } else {
             sessionContext
                     .calls()
                     .call(
                             () -> sessionContext.front().confirmDesk(),
                             this::answer,
-                            refusal -> answer(UNKNOWN, OptionalInt.empty(), refusal.detail()));
+                            refusal -> refuse(Answers.NOT_AVAILABLE, refusal.detail()));
         }
+    }
+
+    /** A refusal carries no status, because an engine would take any status for the contract's. */
+    private void refuse(int reason, String why) {
+        sessionContext.answers().rejectMessage(request.origin(), reason, why);
+        done.run();
     }
 
     private void answer(Desk desk) {

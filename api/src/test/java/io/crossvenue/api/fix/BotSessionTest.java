@@ -119,6 +119,19 @@ class BotSessionTest {
     }
 
     @Test
+    void anOpenContractIsNotCalledUnknownForWantOfALeader() {
+        RawTrader alice = bench.logOn("alice");
+        cluster.outOfReach = List.of(0);
+        alice.send("e", "324=first|55=RAIN|263=0");
+        bench.pass(1);
+        assertThat(alice.heard(35, 379, 380)).containsExactly("35=j 379=first 380=4");
+
+        cluster.outOfReach = List.of();
+        alice.send("e", "324=again|55=RAIN|263=0");
+        assertThat(alice.heard(35, 326)).containsExactly("35=f 326=17");
+    }
+
+    @Test
     void butARouterStaysShutWhileAnotherCanTakeTheLogon() {
         cluster.sessionsDown = true;
         cluster.outOfReach = List.of(0);

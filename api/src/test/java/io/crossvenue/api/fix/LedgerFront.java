@@ -226,7 +226,9 @@ final class LedgerFront extends UnreliableFront {
 
     @Override
     public CompletableFuture<Desk> confirmDesk() {
-        return CompletableFuture.completedFuture(desk());
+        return outOfReach.contains(0)
+                ? CompletableFuture.failedFuture(new Refusal(Refusal.Kind.UNAVAILABLE, "no leader"))
+                : CompletableFuture.completedFuture(desk());
     }
 
     @Override

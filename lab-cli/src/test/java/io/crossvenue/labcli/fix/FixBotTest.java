@@ -134,7 +134,7 @@ class FixBotTest {
             engine.send("35=e|324=retired|55=ENDING|263=0");
             engine.expect("35=f|324=retired|326=18|31=0.25");
             engine.send("35=e|324=stream|55=C8|263=1");
-            engine.expect("35=f|324=stream|326=20");
+            engine.expect("35=j|379=stream|380=0");
             assertThat(engine.complaints).isEmpty();
         }
     }
