@@ -9,6 +9,7 @@ import io.netty.channel.Channel;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 
 /** What a router takes on at once, over all of its loops. Past a limit it refuses at once, and queues nothing. */
 public final class Capacity {
@@ -17,16 +18,17 @@ public final class Capacity {
     /** More would stand empty, while the traders of a lost router found no room. */
     private static final int KEPT_MAX = 500;
 
-    /** A trader needs one connection for a stream, and one for requests. */
-    private static final int NEEDED_BY_EACH = 2;
-
-    /** Of the traders' places past the first thousand, one in this many is only for such needed connections. */
+    /** Of the traders' places past the first thousand, one in this many is only for the connections that each trader needs. */
     private static final int FOR_NEEDED = 8;
 
     private static final int NEVER_KEPT = 1_000;
 
     private final Pool traders;
     private final Pool operators;
+    private final SpareConnections spares = new SpareConnections();
+    /** The traders' and the operators' places together. */
+    private final int seatsMax;
+
     private final PendingConnections pendingConnections;
     private final ConnectionWatch.Patience patience;
     private final Pool requests;
@@ -46,6 +48,7 @@ public final class Capacity {
         traders =
                 new Pool("connections", shared, Math.max(1, shared / 2), Math.max(0, shared - NEVER_KEPT) / FOR_NEEDED);
         operators = new Pool("operators' connections", kept, kept);
+        seatsMax = shared + kept;
         pendingConnections = new PendingConnections(() -> Math.max(kept, connectionsMax - seated()));
         this.patience = patience;
         this.requests = requests;
@@ -75,11 +78,36 @@ public final class Capacity {
         return patience;
     }
 
-    /** Returns what gives the place back, or throws a {@link Refusal}. */
-    Runnable admit(Channel connection, Trader trader) {
-        Runnable giveBack = (trader.operator() ? operators : traders).take(trader.name());
-        pendingConnections.leave(connection);
+    /**
+     * Returns what gives the place back, or throws a {@link Refusal}.
+     *
+     * @param displacesSpare whether an idle spare connection is closed for it, if no place is free
+     */
+    Runnable admit(Channel channel, SpareConnections.Connection connection, Trader trader, boolean displacesSpare) {
+        Runnable giveBack = trader.operator()
+                ? operators.take(trader.name())
+                : seatTrader(connection, trader.name(), displacesSpare);
+        pendingConnections.leave(channel);
         return giveBack;
+    }
+
+    private Runnable seatTrader(SpareConnections.Connection connection, String trader, boolean displacesSpare) {
+        Runnable giveBack = traders.take(trader, () -> displacesSpare && closeSpare());
+        spares.add(connection, trader);
+        return () -> {
+            spares.remove(connection);
+            giveBack.run();
+        };
+    }
+
+    /** The spare keeps its file until its own loop has closed it. Meanwhile the newcomer has one that no operator is using. */
+    private boolean closeSpare() {
+        // The newcomer is already counted.
+        SpareConnections.Connection spare = seated() <= seatsMax ? spares.takeIdle() : null;
+        if (spare != null) {
+            spare.closeWhenIdle();
+        }
+        return spare != null;
     }
 
     private int seated() {
@@ -160,16 +188,21 @@ public final class Capacity {
 
         /** Returns what gives the place back, or throws a {@link Refusal}. */
         Runnable take(String trader) {
+            return take(trader, () -> false);
+        }
+
+        /** @param makeRoom is called if the pool is full, and returns whether another holder will leave */
+        private Runnable take(String trader, BooleanSupplier makeRoom) {
             AtomicInteger own = takenBy.computeIfAbsent(trader, unused -> new AtomicInteger());
             int held = own.incrementAndGet();
-            int limit = held > NEEDED_BY_EACH ? allMax - forNeeded : allMax;
+            int limit = held > SpareConnections.NEEDED_BY_EACH ? allMax - forNeeded : allMax;
             boolean tooMany = held > eachMax;
             boolean full = taken.incrementAndGet() > limit;
             Runnable giveBack = () -> {
                 own.decrementAndGet();
                 taken.decrementAndGet();
             };
-            if (tooMany || full) {
+            if (tooMany || (full && !makeRoom.getAsBoolean())) {
                 giveBack.run();
                 throw tooMany
                         ? new Refusal(

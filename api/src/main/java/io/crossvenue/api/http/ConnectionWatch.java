@@ -18,14 +18,16 @@ import io.netty.util.NetUtil;
 import io.vertx.core.http.HttpServerRequest;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One HTTP connection's deadline and its place. Deadlines are for whole heads and bodies, so a client cannot put one off by
- * sending a byte now and then. Used only on the connection's loop.
+ * sending a byte now and then. Used only on the connection's loop, except as a {@link SpareConnections.Connection}.
  */
-final class ConnectionWatch implements RequestFeed.Listener {
+final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Connection {
+    private static final long BUSY = Long.MIN_VALUE;
     private static final int MIB = 1 << 20;
     private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf(ConnectionWatch.class, "watch");
 
@@ -48,6 +50,10 @@ final class ConnectionWatch implements RequestFeed.Listener {
     private boolean waiting;
     private long deadlineNs;
     private int requests;
+    private volatile long idleSinceNs = BUSY;
+    /** Its place has gone to a stream. */
+    private boolean displaced;
+
     private @Nullable String authorization;
     private String lastKey = "";
     private String keyHash = "";
@@ -148,12 +154,14 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** A request's head has arrived. Until the {@link RequestGate} takes it, it counts as answered. */
     void requested() {
         if (requests == 0) {
+            idleSinceNs = loop.nowNs();
             allow(patience.next);
         }
     }
 
     /** Another MiB of a body may come. */
     void reading() {
+        idleSinceNs = BUSY;
         allow(patience.body);
     }
 
@@ -175,6 +183,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** The router has the request, so the client is not the one that is slow. {@link #answered} must follow. */
     void working() {
         requests++;
+        idleSinceNs = BUSY;
         waiting = false;
     }
 
@@ -212,6 +221,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
         if (!capacity.unreadAnswers().charge(charged, bytes)) {
             return false;
         }
+        idleSinceNs = BUSY;
         refundAnswer = () -> capacity.unreadAnswers().refund(charged, bytes);
         allow(patience.body.multipliedBy(1 + bytes / MIB));
         return true;
@@ -224,10 +234,31 @@ final class ConnectionWatch implements RequestFeed.Listener {
     }
 
     /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
-    void admit(Trader trader) {
+    void admit(Trader trader, boolean displacesSpare) {
         owner = owner.isEmpty() ? trader.name() : owner;
         if (giveBack == null && channel.isOpen()) {
-            giveBack = capacity.admit(channel, trader);
+            idleSinceNs = BUSY;
+            giveBack = capacity.admit(channel, this, trader, displacesSpare);
+        }
+    }
+
+    @Override
+    public OptionalLong idleSinceNs() {
+        long sinceNs = idleSinceNs;
+        return sinceNs == BUSY ? OptionalLong.empty() : OptionalLong.of(sinceNs);
+    }
+
+    @Override
+    public void closeWhenIdle() {
+        loop.execute(() -> {
+            displaced = true;
+            closeIfDisplaced();
+        });
+    }
+
+    private void closeIfDisplaced() {
+        if (displaced && requests == 0 && feed.idle()) {
+            feed.end();
         }
     }
 
@@ -239,6 +270,7 @@ final class ConnectionWatch implements RequestFeed.Listener {
     /** One slow timer for each connection costs less than one for each request. */
     private void check() {
         timer = loop.schedule(patience.first.toNanos() / 2, this::check);
+        closeIfDisplaced();
         // After a stall, what the client sent in time may not have been read yet.
         if (waiting && loop.nowNs() - deadlineNs >= 0 && !line.draining()) {
             if (feed.gone()) {

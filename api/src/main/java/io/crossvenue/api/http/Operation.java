@@ -37,6 +37,11 @@ record Operation(String id, Access access, Capacity.@Nullable Pool pool, int bod
         return id.equals("quoteOrder");
     }
 
+    /** Whether a full router closes an idle spare connection for it. A trader with no stream hears nothing of their orders. */
+    boolean displacesSpare() {
+        return id.equals("streamOrders");
+    }
+
     /** Any other change is refused if its URL has a query. */
     boolean changeTakesQuery() {
         return id.equals("cancelOrders");

@@ -155,14 +155,17 @@ final class RequestFeed {
 
     /** Leaves the connection open for another to serve. Returns false, and changes nothing, if a request is under way or may have been held up. */
     boolean letGo() {
-        boolean idle =
-                !answering && leavingBytes < 0 && !inBody && decoded.isEmpty() && input.isEmpty() && !input.isCut();
-        if (idle && !gone && held.sinceNs().isEmpty()) {
+        if (idle() && !gone && held.sinceNs().isEmpty()) {
             bytes.context = null;
             handlers.forEach(channel.pipeline()::remove);
             return true;
         }
         return false;
+    }
+
+    /** Whether every request whose head has been read has had its whole answer. */
+    boolean idle() {
+        return !answering && leavingBytes < 0 && !inBody && decoded.isEmpty() && input.isEmpty() && !input.isCut();
     }
 
     /** When the request that has just been passed on came. */

@@ -126,7 +126,7 @@ final class RequestGate implements Handler<RoutingContext> {
         @SuppressWarnings("FutureReturnValueIgnored")
         private void admit(Trader trader) {
             try {
-                watch.admit(trader);
+                watch.admit(trader, operation.displacesSpare());
             } catch (Refusal full) {
                 if (operation.pool() != null && !trader.operator()) {
                     request.response().putHeader(HttpHeaders.CONNECTION, HttpHeaders.CLOSE);

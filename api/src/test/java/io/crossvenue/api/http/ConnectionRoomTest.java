@@ -30,6 +30,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ConnectionRoomTest {
     private static final Duration FOR_EVER = Duration.ofHours(1);
     private static final ConnectionWatch.Patience ENDLESS = new ConnectionWatch.Patience(FOR_EVER, FOR_EVER, FOR_EVER);
+    private static final String UPGRADE = """
+            Upgrade: websocket\r
+            Connection: Upgrade\r
+            Sec-WebSocket-Version: 13\r
+            Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r
+            """;
 
     private final List<Socket> sockets = new ArrayList<>();
     private TestServer server;
@@ -60,16 +66,8 @@ class ConnectionRoomTest {
     @Test
     void aConnectionPastTheLimitIsToldSoAndClosed() throws IOException {
         start(ENDLESS);
-        for (int i = 0; i < 16; i++) {
-            assertThat(status(open(""), "GET /v1/me", i < 8 ? ALICE : BOB)).isEqualTo(200);
-        }
-        String carol = Keys.newKey();
-        server.front
-                .change(
-                        "ops",
-                        new DeskChange.PutTraders(
-                                List.of(new Trader("carol", Role.TRADER, List.of(Keys.hash(carol)), Limits.UNSET))))
-                .join();
+        fillTheTradersPlaces();
+        String carol = addCarol();
 
         Socket pastTheRouters = open("");
         assertThat(status(pastTheRouters, "GET /v1/me", carol)).isEqualTo(503);
@@ -78,6 +76,24 @@ class ConnectionRoomTest {
         assertThat(status(pastHerOwn, "GET /v1/me", ALICE)).isEqualTo(429);
         assertThat(pastHerOwn.getInputStream().read()).isEqualTo(-1);
         assertThat(status(sockets.get(0), "GET /v1/me", ALICE)).isEqualTo(200);
+    }
+
+    @Test
+    void aStreamTakesThePlaceOfTheLongestIdleSpareConnection() throws IOException {
+        start(ENDLESS);
+        fillTheTradersPlaces();
+        String carol = addCarol();
+        assertThat(status(sockets.get(0), "GET /v1/stream", ALICE, UPGRADE)).isEqualTo(101);
+        assertThat(status(sockets.get(1), "GET /v1/me", ALICE)).isEqualTo(200);
+
+        assertThat(status(open(""), "GET /v1/stream", carol, UPGRADE)).isEqualTo(101);
+
+        assertThat(sockets.get(2).getInputStream().read()).isEqualTo(-1);
+        for (int i = 3; i < 16; i++) {
+            assertThat(status(sockets.get(i), "GET /v1/me", i < 8 ? ALICE : BOB))
+                    .isEqualTo(200);
+        }
+        assertThat(status(open(""), "GET /v1/me", carol)).isEqualTo(503);
     }
 
     @Test
@@ -100,7 +116,8 @@ class ConnectionRoomTest {
         Capacity capacity = Capacity.standard(40_000);
         server = new TestServer(capacity);
         EmbeddedChannel connection = new EmbeddedChannel();
-        IntConsumer admit = n -> capacity.admit(connection, new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET));
+        IntConsumer admit = n -> capacity.admit(
+                connection, new StandInConnection(), new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET), false);
 
         IntStream.range(0, 39_000).forEach(admit);
 
@@ -112,7 +129,8 @@ class ConnectionRoomTest {
         Capacity capacity = Capacity.standard(10_000);
         server = new TestServer(capacity);
         EmbeddedChannel connection = new EmbeddedChannel();
-        IntConsumer admit = n -> capacity.admit(connection, new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET));
+        IntConsumer admit = n -> capacity.admit(
+                connection, new StandInConnection(), new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET), false);
 
         IntStream.range(0, 8_000).map(n -> n / 4).forEach(admit);
 
@@ -153,6 +171,24 @@ class ConnectionRoomTest {
         server = new TestServer(new Capacity(20, patience, plenty, plenty, plenty));
     }
 
+    private void fillTheTradersPlaces() throws IOException {
+        for (int i = 0; i < 16; i++) {
+            assertThat(status(open(""), "GET /v1/me", i < 8 ? ALICE : BOB)).isEqualTo(200);
+        }
+    }
+
+    /** Returns her key. */
+    private String addCarol() {
+        String carol = Keys.newKey();
+        server.front
+                .change(
+                        "ops",
+                        new DeskChange.PutTraders(
+                                List.of(new Trader("carol", Role.TRADER, List.of(Keys.hash(carol)), Limits.UNSET))))
+                .join();
+        return carol;
+    }
+
     private Socket open(String sent) throws IOException {
         sockets.add(server.raw(sent));
         return sockets.get(sockets.size() - 1);
@@ -163,18 +199,25 @@ class ConnectionRoomTest {
                 .statusCode();
     }
 
-    /** Reads one whole answer. */
     private static int status(Socket socket, String call, String key) throws IOException {
+        return status(socket, call, key, "");
+    }
+
+    /** Reads one whole answer. */
+    private static int status(Socket socket, String call, String key, String headers) throws IOException {
         socket.getOutputStream()
-                .write((call + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + key + "\r\n\r\n").getBytes(US_ASCII));
+                .write((call + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + key + "\r\n" + headers + "\r\n")
+                        .getBytes(US_ASCII));
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             int next = socket.getInputStream().read();
             assertThat(next).isNotNegative();
             head.append((char) next);
         }
-        socket.getInputStream()
-                .readNBytes(Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
+        if (head.indexOf("content-length") >= 0) {
+            socket.getInputStream()
+                    .readNBytes(Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
+        }
         return Integer.parseInt(head.substring(9, 12));
     }
 }
