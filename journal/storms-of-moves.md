@@ -111,12 +111,24 @@ Two more runs on 32 cores were cut off before their audits: `7e025568` with 3,23
 
 Two guesses were wrong. The probes' thread looked like the whole cure after two clean runs on a quiet host. And times to done of 30 to 80 s in clean runs looked like a stalled shard, but the report counts a refused order until the run's end.
 
+## A stream takes a spare's place
+
+In the run with 306 s withheld, all 1,178 failed lines were streams that got 503, most likely for want of a place. The connections that slow answers make traders open may stand idle for 300 s, and keep their places.
+`ConnectionRoomTest` stages that: two traders' idle connections fill a router, and a third trader asks for a stream. Without the fix, it gets 503.
+
+Since `4e0d92e9`, a stream of orders that finds no place closes an idle connection of a trader who has more than two. Below the bound, nothing is closed.
+
+- It takes the longest idle of 256 connections, so that a search is short. A request can still cross the close, and its client then sees a broken connection. One whose head has been read is answered first.
+- The stream does not wait for the close, since the spare's thread may be a second behind. It borrows a file that no operator is using, which also bounds the closes that are under way.
+- Closing idle connections sooner was not tried. It would cost quiet traders a handshake on a router that has room.
+
+**`ten-desks` was not run with this change,** so its effect on a storm is unknown.
+
 ## Still open
 
-`ten-desks` passed on 32 quiet cores. It still fails its audit if the host withholds time, or on 22 cores, and an end was heard up to 29 s after its acknowledgement. Two leads are left:
+`ten-desks` passed on 32 quiet cores. Before streams could take spares' places, it failed its audit if the host withheld time, or on 22 cores, and an end was heard up to 29 s after its acknowledgement. Two leads are left:
 
-- **Streams are still refused.** In the run with 306 s withheld, all 1,178 failed lines were streams that got 503, most likely for want of a place. A limit of 20,000 files leaves 13,000 places, where the service file's limit leaves 39,000. No higher limit was tried.
-  A stream could take the place of another trader's idle spare connection.
+- **A stream can still be refused,** if no idle spare is found. A limit of 20,000 files leaves 13,000 places, where the service file's limit leaves 39,000. No higher limit was tried.
 - **A refusal waits for a slice too.** On 22 cores hardly any 429 was repeated after the first 10 s, while 20,000 orders stayed open in one load of six. A trader with an open order moves at every alarm. Refusing a long queue outside the slices might empty it.
 
 The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.

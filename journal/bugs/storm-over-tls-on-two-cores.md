@@ -11,7 +11,7 @@ The whole lab shared two cores, with TLS, 200 traders, 20,000 book updates and 5
 | `8e97da38` | About 9,600 | 131 | 1,450 | 3 |
 
 Only the second run was read. Orders had fallen behind before the first pause. Traders then reconnected and repeated orders until the run ended, and TLS handshakes timed out. After the traffic, about 15 orders a second were acknowledged.
-That looks like a [storm of moving traders](../storms-of-moves.md), but the cause is not confirmed. The load was itself up to 5 s late, so it may be the clients that could not keep up.
+That looks like a [storm of moving traders](../storms-of-moves.md). The load was itself up to 5 s late.
 
 **Without TLS, the second row's code passed.** It refused about 10,000 orders, had no election, and drained within 5 s. So handshakes are where to look first.
 
@@ -24,3 +24,31 @@ That code also ran with TLS and the processes pinned apart, once each. In the ru
 | 0.67 | One of its own | 40 `late-final` and 761 `not-final`, with 14,400 open 30 s after the traffic. |
 
 So the traders' want of CPU is what kept the first storm going. That does not clear the routers, since with a third less they failed too.
+
+## What keeps it going
+
+Three more runs at `51909726`, on two shared cores, all failed, with 351, 3 and 4 `late-final`, and 4,923, 466 and 199 `not-final`. In the third, the load counted its HTTP connections and the tasks of their handshakes.
+
+| Seconds | Dialled | Handshakes done | Timed out | Tasks for open connections | Tasks for closed ones | A task's mean wait, s |
+|---|--:|--:|--:|--:|--:|--:|
+| 0 to 10 | 529 | 317 | 0 | 640 | 1 | 1.1 |
+| 10 to 20 | 2,408 | 314 | 0 | 1,466 | 13 | 2.9 |
+| 20 to 30 | 3,323 | 57 | 670 | 1,562 | 578 | 5.2 |
+| 30 to 40 | 3,080 | 0 | 1,486 | 18 | 1,488 | 13.2 |
+| 40 to 50 | 2,731 | 0 | 1,616 | 0 | 1,283 | 18.4 |
+| 50 to 60 | 3,114 | 0 | 1,566 | 0 | 2,601 | 26.9 |
+
+**The load's own queue of handshakes collapses.** `HttpSockets` gives all traders' arithmetic to Java's common pool, which has one thread on two cores. That thread got under a fifth of a core in the second run.
+It takes the oldest task first, even if its connection has closed. Once the wait passes a handshake's 10 s, all of its work is for closed connections. No HTTP trader can then open a stream, and each failure makes another dial.
+
+The overload itself comes first. Nearly every order was open 5 s into each run, when no handshake had timed out.
+
+## What failed
+
+In one more run, the load skipped the tasks of closed connections. It then finished at least 273 handshakes in every 10 s, and about 3,600 orders were open 30 s after the traffic, where the three runs above had 6,500 to 11,900.
+But hundreds of handshakes still timed out, and the audit found 502 `late-final` and 1,076 `not-final`. So that is no cure, and the load was left as it is. Taking the newest task first, as the routers do, was not tried.
+
+## Why there is no test
+
+A test could show that the load works for closed connections, but the run above shows that the bug would outlive its passing. No fault of the routers has been isolated, and the failed run with 0.67 cores was not traced.
+The storm needs work to outrun the CPU. Virtual time charges nothing for work, and on real processes the result depends on the machine.
