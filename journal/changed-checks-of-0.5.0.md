@@ -285,6 +285,10 @@ Five lines under "What no router can prevent" moved to the limits, because anoth
 
 The audit's price check now counts [the claim of a child that filled late](bugs/audit-ignores-a-held-up-claim.md). No second reviewer has read this yet.
 
+## A replaced router's recovery
+
+The simulator's record now [dates it from when the old machine stops](bugs/late-fills-with-no-working-leader.md), if that kept the number. No second reviewer has read this yet.
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 

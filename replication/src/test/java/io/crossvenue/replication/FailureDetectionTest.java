@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are the simulator's. */
 class FailureDetectionTest {
@@ -175,6 +176,47 @@ class FailureDetectionTest {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/late-fills-with-no-working-leader.md", withExceptions = AssertionError.class)
+    void aLeaderAfterAShortTermThatWakesOnlyForMomentsIsReplacedWithinThreeSeconds() {
+        int pauseMillis = 800;
+        Cluster cluster = afterAShortTerm();
+        int leader = cluster.leader();
+        int known = terms(cluster).size();
+
+        for (int leftMillis = 3_000; leftMillis > 0; leftMillis -= pauseMillis + 1) {
+            cluster.host(leader).pauseFor(Duration.ofMillis(pauseMillis));
+            cluster.world.runFor(Duration.ofMillis(Math.min(leftMillis, pauseMillis + 1)));
+        }
+
+        assertThat(terms(cluster)).hasSize(known + 1);
+    }
+
+    @Test
+    void aLeaderAfterAShortTermThatWorksBetweenItsPausesKeepsTheLead() {
+        Cluster cluster = afterAShortTerm();
+        int known = terms(cluster).size();
+
+        for (int pause = 0; pause < 4; pause++) {
+            cluster.host(cluster.leader()).pauseFor(Duration.ofMillis(1_300));
+            cluster.world.runFor(Duration.ofMillis(1_600));
+        }
+
+        assertThat(terms(cluster)).hasSize(known);
+    }
+
+    @Test
+    void aLeaderAfterAShortTermThatWorksThroughLongTasksKeepsTheLead() {
+        Cluster cluster = afterAShortTerm();
+        int known = terms(cluster).size();
+
+        for (int task = 0; task < 6; task++) {
+            cluster.ledger(cluster.leader()).onLoop(() -> cluster.world.compute(Duration.ofMillis(1_500)));
+        }
+
+        assertThat(terms(cluster.settled().commit(5))).hasSize(known);
+    }
+
+    @Test
     void aColdProcessMayPauseForLong() {
         Cluster cluster = Cluster.running(3);
         for (int second = 0; second < 20; second++) {
@@ -225,6 +267,15 @@ class FailureDetectionTest {
         assertThat(isElectedWithin(cluster, 330))
                 .as("three round trips follow the silence")
                 .isTrue();
+    }
+
+    private static Cluster afterAShortTerm() {
+        Cluster cluster = Cluster.running(3);
+        int first = cluster.leader();
+        cluster.host(first).pauseFor(Duration.ofSeconds(1));
+        cluster.world.runFor(Duration.ofMillis(1_500));
+        assertThat(cluster.leader()).isNotEqualTo(first);
+        return cluster;
     }
 
     private static Cluster distantSites() {

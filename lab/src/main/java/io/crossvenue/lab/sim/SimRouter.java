@@ -227,6 +227,13 @@ final class SimRouter {
         return losses;
     }
 
+    /** Its old machine has stopped. If that had kept the number until now, this is when the router's data is lost. */
+    void oldMachineGone() {
+        if (!hasIdentity()) {
+            losses++;
+        }
+    }
+
     Runnable powerOff() {
         losses++;
         machine.powerOff();

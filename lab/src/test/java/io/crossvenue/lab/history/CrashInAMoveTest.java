@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A minority of the routers is down while replicas move. */
+/** A minority of the routers is down, or some are cut off from the venues, while replicas move. */
 class CrashInAMoveTest {
     private Routers routers;
 
@@ -49,6 +50,25 @@ class CrashInAMoveTest {
         routers.runFor(PATIENCE.toMillis());
 
         assertThat(placement().replicasOf(0)).doesNotContainAnyElementsOf(dead);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/lead-bounces-in-a-move.md", withExceptions = AssertionError.class)
+    void theLeadComesToRestIfOnlyTheLeaverReachesTheVenues() {
+        routers = Routers.spread(1, 1, 4);
+        Routers.Node leaver = routers.leader();
+        routers.others(leaver).stream()
+                .filter(node -> node.id != 3)
+                .forEach(node -> routers.world.partition(node.machine, routers.world.machine("alder")));
+        routers.runFor(1_000);
+        long term = leaver.status().term();
+
+        change(now -> PlacementPlanner.move(now, 0, leaver.id, 3));
+        routers.runFor(10_000);
+
+        assertThat(routers.others(leaver).get(0).status().term() - term)
+                .as("elections")
+                .isLessThan(10);
     }
 
     private void change(UnaryOperator<Placement> command) {

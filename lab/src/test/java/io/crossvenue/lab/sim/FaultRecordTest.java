@@ -1,0 +1,61 @@
+package io.crossvenue.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.lab.policy.Policy;
+import io.crossvenue.lab.scenario.Scenario;
+import io.crossvenue.virtual.World;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Router 0 gets a new machine, and its old one runs for a while. Once that has stopped, router 2 loses power. */
+class FaultRecordTest {
+    private final World world = new World(1);
+    private final Scenario scenario = Runs.campaign();
+    private final Setup setup = Setup.plain(scenario, Policy.STANDARD);
+    private final SimCluster cluster = new SimCluster(
+            world,
+            setup,
+            new SimVenues(world, scenario, setup.policy().adapter()),
+            new InvariantChecker(scenario),
+            line -> {});
+    private final FaultRecord faults = new FaultRecord(world, cluster, setup.conditions());
+
+    @ParameterizedTest
+    @CsvSource({"true, 30, true", "true, 1100, false", "false, 30, false"})
+    void theMajorityIsLostOnlyIfTheNewMachineHadNoTimeToRecover(
+            boolean oldStartsFirst, int millisToPowerCut, boolean lost, @TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter router = cluster.routers.get(0);
+        Runnable startNew = router.kill();
+        SimRouter old = cluster.replaceMachine(router);
+        Runnable startOld = old::start;
+        (oldStartsFirst ? startOld : startNew).run();
+        watchFor(2_000);
+        (oldStartsFirst ? startNew : startOld).run();
+        watchFor(2_000);
+
+        old.kill();
+        router.oldMachineGone();
+        watchFor(millisToPowerCut);
+        cluster.routers.get(2).powerOff();
+        watchFor(100);
+
+        Path file = folder.resolve("faults.jsonl");
+        faults.writeTo(file);
+        String untilTheEnd = world.wallMicros() + ",\"event\":\"noMajority\"";
+        assertThat(Files.readString(file).contains(untilTheEnd)).isEqualTo(lost);
+    }
+
+    private void watchFor(int millis) {
+        for (int passed = 0; passed < millis; passed += 2) {
+            world.runFor(Duration.ofMillis(2));
+            faults.look();
+        }
+    }
+}
