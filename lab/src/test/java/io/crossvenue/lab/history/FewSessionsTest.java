@@ -10,6 +10,7 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.runtime.VenueBranch;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Four shards at a venue that gives the account three sessions, which the desk has not been told. */
 class FewSessionsTest {
@@ -43,16 +45,43 @@ class FewSessionsTest {
     @CsvSource({"DESK, '', 3", "VENUE, alder, 3", "DESK, '', 1"})
     void aKillReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade(Kill.Scope scope, String name, int sessions) {
         Routers routers = withSessions(4, 1, 4);
-        restOnEveryContract(routers, "before");
-        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(sessions), null));
-        routers.play(new VenueEvent.Cut(0.001));
-        routers.runFor(500);
-        restOnEveryContract(routers, "after");
+        restAndLoseSessions(routers, sessions, "");
 
         routers.ask(front -> front.change("operator", new DeskChange.SetKill(new Kill(scope, name), true)));
         routers.runFor(15_000L * (4 - sessions));
 
         assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/cancels-wait-for-a-session.md", withExceptions = AssertionError.class)
+    void aCancelReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade() {
+        Routers routers = withSessions(4, 1, 4);
+        List<OrderKey> taken = restAndLoseSessions(routers, 3, "");
+
+        taken.forEach(key -> routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key))));
+        routers.runFor(60_000);
+
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/bugs/cancels-wait-for-a-session.md", withExceptions = AssertionError.class)
+    void everyKillOfATermReachesAShardThatIsLeftOut() {
+        Routers routers = withSessions(4, 1, 4);
+        for (int kill = 1; kill <= 3; kill++) {
+            restAndLoseSessions(routers, 1, " kill " + kill);
+
+            routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, true)));
+            routers.runFor(60_000);
+
+            assertThat(routers.liveAtVenue())
+                    .as("children live after kill %d", kill)
+                    .isZero();
+            routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(4), null));
+            routers.ask(front -> front.change("operator", new DeskChange.SetKill(Kill.DESK, false)));
+            routers.runFor(10_000);
+        }
     }
 
     @Test
@@ -84,6 +113,16 @@ class FewSessionsTest {
                         .toList())));
         routers.runFor(1_000);
         return routers;
+    }
+
+    /** Every shard rests children, the venue cuts its sessions to this many, and the shards that get one trade on. */
+    private static List<OrderKey> restAndLoseSessions(Routers routers, int sessions, String label) {
+        List<OrderKey> taken = new ArrayList<>(restOnEveryContract(routers, "before" + label));
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofSessions(sessions), null));
+        routers.play(new VenueEvent.Cut(0.001));
+        routers.runFor(500);
+        taken.addAll(restOnEveryContract(routers, "after" + label));
+        return taken;
     }
 
     /** Returns the orders that were taken. A shard that has no session refuses its own. */
