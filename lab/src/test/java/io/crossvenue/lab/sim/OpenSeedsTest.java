@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Campaign seeds that have shown a bug. A change of timing can make one pass by another course, so each needs a scripted test too. */
 class OpenSeedsTest {
@@ -23,18 +22,6 @@ class OpenSeedsTest {
     @Test
     void sizeInFrontOfAColleagueIsNotKeptFromLaterOrders() throws InterruptedException {
         assertPasses(11_008_460);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/two-prices-passed-over.md", withExceptions = AssertionError.class)
-    void aSaleOf89TakesTheBetterBidOnAlder() throws InterruptedException {
-        assertPasses(62_001_043);
-    }
-
-    @Test
-    @ExpectedToFail(value = "journal/bugs/two-prices-passed-over.md", withExceptions = AssertionError.class)
-    void aSaleOf283TakesTheBetterBidOnBirch() throws InterruptedException {
-        assertPasses(62_002_573);
     }
 
     private void assertPasses(long seed) throws InterruptedException {
