@@ -34,6 +34,11 @@ public interface VenueAdapter {
         return SessionPace.BRISK;
     }
 
+    /** How many reads a second all of a cluster's sessions make unasked. The router takes them off {@code queriesPerSec}. */
+    default int routineReadsPerSec(int routers, int shards) {
+        return 0;
+    }
+
     /**
      * Throws {@link IllegalArgumentException}, with a message for the operator, if it cannot work with this. {@code init}
      * calls it too, perhaps on another machine, so it must not connect or start threads.

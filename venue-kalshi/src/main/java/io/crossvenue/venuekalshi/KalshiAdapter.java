@@ -62,6 +62,12 @@ public final class KalshiAdapter implements VenueAdapter {
         return KalshiOrderSession.GUARANTEES;
     }
 
+    /** Two for each router's feed, and one for each shard's order session. */
+    @Override
+    public int routineReadsPerSec(int routers, int shards) {
+        return 2 * routers + shards;
+    }
+
     @Override
     public SessionPace pace() {
         return PACE;

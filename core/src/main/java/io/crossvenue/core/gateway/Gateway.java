@@ -355,6 +355,11 @@ public final class Gateway {
         return poller.guarantees().reportsBusts();
     }
 
+    /** Takes the reads that the desk's adapters make unasked off the venue's {@code queriesPerSec}. */
+    public void leaveRoomForReads(int perSec) {
+        poller.scheduler.leaveRoomForReads(perSec, venue);
+    }
+
     public void revise(VenueTerms terms) {
         if (terms.messagesPerSec() != venue.messagesPerSec() || terms.queriesPerSec() != venue.queriesPerSec()) {
             poller.scheduler.limit(terms, shards);

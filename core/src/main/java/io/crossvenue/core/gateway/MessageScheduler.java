@@ -61,6 +61,9 @@ final class MessageScheduler {
     /** Children that wait for a slow commit are all written at once when it comes. */
     private static final int UNWRITTEN_MAX = 4_000;
 
+    /** Queries get this much even where the adapter's routine reads would take the whole limit. */
+    private static final int QUERIES_LEAST_PER_SEC = 2;
+
     private final Time time;
     private final int shards;
     private final VenueHealth health;
@@ -86,6 +89,7 @@ final class MessageScheduler {
     private final Map<Object, Page> pages = new LinkedHashMap<>();
 
     private MessageCosts costs = MessageCosts.EQUAL;
+    private int routineReadsPerSec;
     private int unwritten;
 
     /** If a cancel's answer is lost, the query that follows frees its place. */
@@ -133,6 +137,13 @@ final class MessageScheduler {
         messages = bucket(venue.messagesPerSec(), shards);
         queries = bucket(queriesPerSec(venue), shards);
         stuckQueries = stuckShare(queries, time);
+    }
+
+    void leaveRoomForReads(int perSec, VenueTerms venue) {
+        if (perSec != routineReadsPerSec) {
+            routineReadsPerSec = perSec;
+            limit(venue, shards);
+        }
     }
 
     void charge(MessageCosts ofSession) {
@@ -462,8 +473,11 @@ final class MessageScheduler {
         return new TokenBucket(STUCK_SHARE * queries.perSec(), 1, 0, time.nowNs());
     }
 
-    private static int queriesPerSec(VenueTerms venue) {
-        return venue.queriesPerSec() == 0 ? venue.messagesPerSec() : venue.queriesPerSec();
+    private int queriesPerSec(VenueTerms venue) {
+        int whole = venue.queriesPerSec();
+        return whole == 0
+                ? venue.messagesPerSec()
+                : Math.max(whole - routineReadsPerSec, Math.min(whole, QUERIES_LEAST_PER_SEC));
     }
 
     private static <T> T first(Collection<T> waiting) {

@@ -27,6 +27,11 @@ public abstract class ForwardingAdapter implements VenueAdapter {
     }
 
     @Override
+    public int routineReadsPerSec(int routers, int shards) {
+        return real.routineReadsPerSec(routers, shards);
+    }
+
+    @Override
     public SessionPace pace() {
         return real.pace();
     }

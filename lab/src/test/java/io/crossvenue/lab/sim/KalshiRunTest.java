@@ -74,6 +74,16 @@ class KalshiRunTest {
         assertThat(ofAlder("order")).isEmpty();
     }
 
+    @Test
+    void queriesLeaveRoomForTheAdaptersRoutineReads() {
+        Report report = run(
+                "durationSec=12",
+                "venues.alder.queriesPerSec=15",
+                "events=[{atSec: 3, do: faults, venue: alder, set: {lostAnswer: 1}, forSec: 3}]");
+
+        assertThat(report.rateLimited()).isZero();
+    }
+
     private Report run(String... sets) {
         String[] all = Stream.concat(
                         Stream.of("venues.alder.protocol=kalshi", "venues.cedar.protocol=kalshi"), Stream.of(sets))

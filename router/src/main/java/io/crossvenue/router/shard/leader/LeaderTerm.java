@@ -14,6 +14,7 @@ import io.crossvenue.core.market.Market;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Replica;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Caller;
@@ -127,6 +128,9 @@ public final class LeaderTerm implements LeaderListener, Time {
                                     + ". Correct the file: only a new cluster can take another name");
                 }
 
+                Membership cluster = context.settings().membership();
+                int reads = venue.adapter().routineReadsPerSec(cluster.routers().size(), cluster.shards());
+                leader.gateway(name).leaveRoomForReads(reads);
                 VenueSession session = new VenueSession(
                         context.host(),
                         this,
