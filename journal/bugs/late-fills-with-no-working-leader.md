@@ -10,7 +10,7 @@ The previous term had been short, so `ElectionTimeouts` bore 2 s of silence plus
 The remedy is to add up the leader's stalls during those 10 s of patience, and to forget them once it has been heard for an election timeout. With that, the seed passes at `08f844a3`, and its longest gap falls from 4,367 to 2,244 ms. 100 fresh seeds passed too.
 A first try added only the overdue part of each stall, and still bore pauses of 0.8 s for over 3 s. Neither was run on real processes.
 
-**This is open,** because the remedy came too late for 0.5.0. `FailureDetectionTest` has a marked test, and two others in which a leader must keep the lead.
+**This is fixed.** `FailureDetectionTest` has the test, and two others in which a leader must keep the lead.
 
 `FaultRecord` looks every 2 ms and missed both wakes, so it recorded one pause of 4.35 s. We left that: it only makes the audit stricter, and recording each pause would have hidden this bug.
 

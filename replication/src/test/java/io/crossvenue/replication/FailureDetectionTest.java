@@ -12,7 +12,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All times here are the simulator's. */
 class FailureDetectionTest {
@@ -175,10 +174,9 @@ class FailureDetectionTest {
         assertThat(terms(cluster.warm())).hasSize(1);
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/late-fills-with-no-working-leader.md", withExceptions = AssertionError.class)
-    void aLeaderAfterAShortTermThatWakesOnlyForMomentsIsReplacedWithinThreeSeconds() {
-        int pauseMillis = 800;
+    @ParameterizedTest
+    @ValueSource(ints = {800, 1_500})
+    void aLeaderAfterAShortTermThatWakesOnlyForMomentsIsReplacedWithinThreeSeconds(int pauseMillis) {
         Cluster cluster = afterAShortTerm();
         int leader = cluster.leader();
         int known = terms(cluster).size();

@@ -34,6 +34,7 @@ final class Elections {
     private final ElectionTimeouts timeouts;
     private final LogRelay relay;
     private final LastHeard lastAppend;
+    private final Stalls stalls = new Stalls();
 
     /** Pre-votes that were refused only because this replica still trusted its leader, with their times. */
     private final Map<Integer, Early> early = new TreeMap<>();
@@ -127,8 +128,15 @@ final class Elections {
 
     void beat() {
         lastAppend.tick();
-        if (knownLeader >= 0 && !node.leads() && ++silentBeats > silentBeatsMax() + links.strainedBeats(knownLeader)) {
+        if (knownLeader < 0 || node.leads()) {
+            return;
+        }
+        long strainedBeats = links.strainedBeats(knownLeader);
+        int stalledBeats = stalls.add(++silentBeats, ReplicaGroup.BEATS_IN_TIMEOUT + strainedBeats);
+        if (silentBeats > silentBeatsMax() + strainedBeats) {
             loseLeader(ReplicationEvent.LEADER_SILENT, "has gone silent");
+        } else if (timeouts.isUnrest() && stalledBeats > silentBeatsMax() + strainedBeats) {
+            loseLeader(ReplicationEvent.LEADER_SILENT, "keeps stalling");
         }
     }
 
@@ -158,6 +166,7 @@ final class Elections {
             turn.cancel();
             failedTerms = 0;
             silentBeats = 0;
+            stalls.forget();
             timeouts.leaderFound(knownTerm);
         } else {
             node.distrustLeader();
