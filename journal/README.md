@@ -154,6 +154,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Checks that changed with release 0.3.0](changed-checks.md)
 - [Upgrades to 0.5.0 on real processes](upgrades-to-0.5.0.md)
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
+- [The promise check of 0.5.0](promise-check-of-0.5.0.md)
 - [The checks of 0.4.0](checks-of-0.4.0.md)
 - [Checking the promises from outside](fault-checks.md)
 - [Following the manual as a newcomer](following-the-manual.md)

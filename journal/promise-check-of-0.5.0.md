@@ -1,0 +1,116 @@
+# The promise check of 0.5.0
+
+A model-run checker, who wrote none of the product, listed what the brief and the manual promise. It recorded what clients sent and got while routers failed under load, and checked that record against each promise and the venues' own records.
+
+It found no lost order, overfill, repeated child or wrong figure. Three promises about time broke on saturated cores: leases lapsed late, a few children filled just after their expiry, and a flood's refusals outlasted it.
+
+## The promises
+
+The checker of [0.4.0](checks-of-0.4.0.md) covers 90 promises, P1 to P90, and one clause each of eight more. They include [the five main ones](../docs/promises.md), repeats, amendments, streams, FIX, switches and recovery. These are new:
+
+| Number | Promise |
+|---|---|
+| P201, P202 | A position's size, venues, cash and fees are exactly the fills and corrections up to its `version`. It has all that any client had been told, over FIX too. |
+| P203 | In the end, each position equals the venues' records, and the desk's sums equal the traders'. |
+| P204, P205 | The profits add up to cash plus size times mark, `averageCost` is a moving average, and a balance is the venue's. |
+| P206, P207 | A `reduceOnly` order takes no venue's part past 0. No order takes the desk past its position limit. |
+| P208 | A closed contract takes no order, ends its open ones, and shows its true state. |
+| P209 | A result turns size into cash, whether a venue or an operator gives it, and can be corrected or taken back. |
+| P210 | A contract retires only with nothing open. Its cash goes into `retired`, its name stays taken, and repeats are still recognised. |
+| P211, P212 | An adjustment is booked once, and other terms get 409. An undo takes it out once, and its id is then refused. |
+| P213 | A statement has the true opening, closing, cash and fees by the time of booking. A past span never changes. |
+| P214, P215 | A cancel-all ends or bars what was decided before it, over FIX too. It spares later and unmatched orders, also when repeated. |
+| P216 | A cancel by the trader's id ends the order or bars the id. |
+| P217 | A lapsed lease cancels its orders within a second, and takes no more. |
+| P218, P219 | A lease never lapses early, and no failover costs a renewing bot its lease. |
+| P220, P221 | A resumed drop copy misses nothing, over WebSocket and FIX. |
+| P222 | A search finds each matching order once, and nothing else. |
+| P223 | Exports that follow the cursor have every row once. |
+| P224, P225 | The execution report's orders, sizes and fees are true. An auditor changes nothing. |
+| P226 | The audit trail has each answered submit, amendment and cancel, or states the gap. |
+| P227, P228 | `payForSpeed` is kept, and stays within the limit. Fractions add up exactly, and go only to venues that take them. |
+| P229 | The ClOrdID of an accepted cancel or a refused replacement cannot be used again. |
+| P230, P231 | Each error has a listed code that fits its status. A dismissed id never makes an order. |
+| P232 | After a restore, a newer cursor gets `gap` or 409. |
+
+## The method
+
+Each run has real routers and six simulated venues in a network namespace, with a disk image for each router. There are 24 traders with uneven traffic, at 50 to 150 orders a second. Most plans add 13 bots and an auditor, who use the new features throughout the faults.
+The `new-` plans have three shards, two venues with fractions and two with a balance. `new-everything` also has three zones. The checker is outside this repository.
+
+To show that the new checks can fail, a record was falsified in 44 ways, at least one for each promise. Five were missed at first. Two of those showed that the bot never repeated or undid an adjustment, and three had spoiled lines that their check does not judge. After those repairs, each of the 44 has been noticed.
+
+The older checks changed as follows. Nobody else has reviewed these changes.
+
+- P59 expects `"none"` for a limit that is not set, as the changelog says.
+- A 410 for an order with no `enterBy` must have the code `dismissed`. The check used to assume an `enterBy`.
+- P38 took a batch's small copy of a corrected order as proof that it was still open. It now reads `correctionsBefore`.
+- A restore takes its routers from the placement. It used to skip any that did not answer within a second.
+- Sizes are decimals. There are 48 contracts in place of 30, at the same rates for each, and the two with opposite listings are confirmed first.
+
+P33, on a replayed FIX cancel, had been thought the checker's error. It was left as it was, and never broke.
+
+## The runs
+
+Each run was made once. Those on the release candidates had three cores for all their processes, on a busy machine.
+
+| Plan | Seed | Commit | Orders | Faults | Broke |
+|---|--:|---|--:|--:|---|
+| `new-crashes` | 951201 | `674533ba` | 12,303 | 12 | |
+| `new-network` | 951202 | `674533ba` | 6,024 | 13 | P217 |
+| `new-disks` | 951203 | `674533ba` | 9,259 | 7 | P7, the checker's error |
+| `new-venues` | 951204 | `674533ba` | 5,789 | 5 | |
+| `restore` | 951205 | `674533ba` | 4,427 | 3 | |
+| `flood-crashes` | 951206 | `674533ba` | 29,875 | 4 | P19, P81 |
+| `new-tangle` | 951207 | `674533ba` | 16,030 | 24 | P226, partly the checker's error |
+| `storm` | 951208 | `674533ba` | 10,261 | 11 | |
+| `churn` | 951209 | `674533ba` | 10,099 | 11 | |
+| `sick-disks` | 951210 | `674533ba` | 21,246 | 6 | P19 |
+| `desk-day` | 951211 | `4e0d92e9` | 8,216 | 0 | P19, P217; P34, the checker's error |
+| `terms` | 951212 | `4e0d92e9` | 15,413 | 8 | |
+| `new-everything` | 951213 | `4e0d92e9` | 14,585 | 17 | |
+| `two-of-five` | 951214 | `4e0d92e9` | 9,324 | 4 | P19, P217 |
+| `pull` | 951215 | `4e0d92e9` | 1,278 | 1 | |
+| `guards` | 951216 | `4e0d92e9` | 62 | 3 | |
+| `snapshot` | 951217 | `4e0d92e9` | 1 | 0 | |
+| `new-network` | 951218 | `1246236c` | 6,567 | 14 | |
+| `new-calm` | 951219 | `1246236c` | 4,416 | 1 | |
+
+Seven trials came first, on two cores at 20 to 40% of the load, while the checks were being built.
+
+| Plan | Seed | Commit | Result |
+|---|--:|---|---|
+| `new-calm` | 950101 | `6e3f2202` | It did not start, since `up` rightly refused fractions with fees rounded to a cent. |
+| `new-calm` | 950102 | `6e3f2202` | P217 and P30 broke on the cold start. P17 broke since the bot did not record its cancels, and P226 since the disks were under the 2 GiB that the trail leaves free. |
+| `new-crashes` | 950103 | `6e3f2202` | P42: four streams were silent for 4 s on the cold start. P226 broke as above. P201 and P209 wrongly expected six venues' results at once. |
+| `new-network` | 950104 | `100e6dac` | P201 and P209 broke as above, and P226 misread ids with a dot. All held when judged again. |
+| `new-disks` | 950105 | `100e6dac` | P207 broke since a bot with no limit strayed into the limited contract. P226 expected terms on lines with no confirmed key. |
+| `storm` | 950106 | `100e6dac` | P38 had the error above. P223 compared `byHand`, which changes on earlier rows when their child is settled. |
+| `restore` | 950107 | `100e6dac` | P86, P87 and P232 broke since the plan restored only one router of three, so there was no loss to notice. |
+
+## What broke
+
+- **Leases lapse late on a starved leader (P217).** They were up to 8.6 s late, all within 40 s of a cold start, while cancels took up to 2 s. `ServedTime` counts at most 200 ms between two confirmations of the leader, so slow confirmations slow the lease's clock. That is deliberate, but the manual promised a second. One more lease was late after a handover, which restarts its timer as documented.
+- **Five children filled 0.2 to 0.5 s after their expiry (P19),** with no router down. Four were on a cold start and one in the flood. Their venues keep no expiries, so only a cancel could stop them, which is [a known limit](../docs/known-issues.md).
+- **A flood's refusals lasted 41 s after its end (P81),** until its queued clients left. 0.4.0 did the same on saturated cores. The 290 dismissed ids that were repeated made no order.
+- **One cancel whose connection had closed showed no effect after 2 s (P30),** in a trial. Other cancels took as long on that router then, but a second cancel followed, so the record cannot tell late from dropped. It did not recur.
+
+Two breaks were the checker's, and a third partly. For P7 it sent a size with too many decimals. For P34 the order filled before its reduction reached the venue. For P226 the trail lacked 85 refused submits at a router that could not yet confirm keys. It states gaps at such times, which the check ignored. Matched by time, 1 refused submits still have neither a line nor a stated gap, and their cause was not found.
+
+Some misses were excused, since no router could prevent them: late fills during a fault at a venue with no expiries, orders that needed settling at a `none` venue, a fee raised without notice, and repeats of three forgotten orders that had reached no venue. So was a close that passed 0 by no more than a bust that the router had not yet heard of.
+
+## Sentences of the manual that were untrue
+
+All three are mended.
+
+- `bots.md` said that a lapse is acted on within a second, with no exception for a slow leader.
+- `compliance.md` said that each `http` line has `trader`, `keyId` and `terms`. One whose key was not confirmed has none of them.
+- `fix.md` linked to the wrong section for what a wrong clock can do.
+
+## What went untested
+
+- The older plans `crashes`, `disks`, `network`, `venues` and `tangle` ran only in their `new-` forms, which have fewer ordinary orders, no `none` venue and no TLS. Only `guards` used TLS.
+- `five`, `tangle-five`, `growth`, `two-of-five-3`, `big-book`, `mass-expiry` and the three `move-` plans did not run.
+- Nothing checked streamed books, the Python client, the console, the new commands, Kalshi, scarce sessions, carried size, retiring by age or `reconcile --book`.
+- Nor did anything check a mark's value, a statement's `cost`, its `profit` for an open position, `saving`, `slippage`, what `payForSpeed` gains, or the trail's FIX and batch lines.
+- The bots did not run in the flood or the restore, so positions and leases were not checked there.
