@@ -95,7 +95,7 @@ Seven trials came first, on two cores at 20 to 40% of the load, while the checks
 - **A flood's refusals lasted 41 s after its end (P81),** until its queued clients left. 0.4.0 did the same on saturated cores. The 290 dismissed ids that were repeated made no order.
 - **One cancel whose connection had closed showed no effect after 2 s (P30),** in a trial. Other cancels took as long on that router then, but a second cancel followed, so the record cannot tell late from dropped. It did not recur.
 
-Two breaks were the checker's, and a third partly. For P7 it sent a size with too many decimals. For P34 the order filled before its reduction reached the venue. For P226 the trail lacked 85 refused submits at a router that could not yet confirm keys. It states gaps at such times, which the check ignored. Matched by time, 1 refused submits still have neither a line nor a stated gap, and their cause was not found.
+Two breaks were the checker's, and a third partly. For P7 it sent a size with too many decimals. For P34 the order filled before its reduction reached the venue. For P226 the trail lacked 85 refused submits at a router that could not yet confirm keys. It states gaps at such times, which the check ignored. Matched by time, one refused submit still has neither a line nor a stated gap, and the cause was not found.
 
 Some misses were excused, since no router could prevent them: late fills during a fault at a venue with no expiries, orders that needed settling at a `none` venue, a fee raised without notice, and repeats of three forgotten orders that had reached no venue. So was a close that passed 0 by no more than a bust that the router had not yet heard of.
 
@@ -109,6 +109,7 @@ All three are mended.
 
 ## What went untested
 
+- No run had the final code, `1d5d72f5`. Since `1246236c`, it changed how a leader's stalls and an adapter's routine reads are counted.
 - The older plans `crashes`, `disks`, `network`, `venues` and `tangle` ran only in their `new-` forms, which have fewer ordinary orders, no `none` venue and no TLS. Only `guards` used TLS.
 - `five`, `tangle-five`, `growth`, `two-of-five-3`, `big-book`, `mass-expiry` and the three `move-` plans did not run.
 - Nothing checked streamed books, the Python client, the console, the new commands, Kalshi, scarce sessions, carried size, retiring by age or `reconcile --book`.
