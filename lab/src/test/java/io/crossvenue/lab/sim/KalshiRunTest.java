@@ -78,6 +78,8 @@ class KalshiRunTest {
     void queriesLeaveRoomForTheAdaptersRoutineReads() {
         Report report = run(
                 "durationSec=12",
+                "cluster.routers=5",
+                "cluster.shards=2",
                 "venues.alder.queriesPerSec=15",
                 "events=[{atSec: 3, do: faults, venue: alder, set: {lostAnswer: 1}, forSec: 3}]");
 
