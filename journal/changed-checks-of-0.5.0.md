@@ -214,7 +214,7 @@ Another model-run reviewer, who wrote none of these changes, compared 761e8908 w
 
 ## Refills
 
-No second reviewer has read these yet.
+[The next section](#after-34b47bb2) gives a reviewer's verdicts on both tests.
 
 | Test | What changed |
 |---|---|
@@ -283,11 +283,24 @@ Five lines under "What no router can prevent" moved to the limits, because anoth
 
 ## Claims of held-up children
 
-The audit's price check now counts [the claim of a child that filled late](bugs/audit-ignores-a-held-up-claim.md). No second reviewer has read this yet.
+The audit's price check now counts [the claim of a child that filled late](bugs/audit-ignores-a-held-up-claim.md). A second reviewer read this and found it right. The claim must still come first and not have lapsed, and only fills too late for the other excuse are added.
 
 ## A replaced router's recovery
 
-The simulator's record now [dates it from when the old machine stops](bugs/late-fills-with-no-working-leader.md), if that kept the number. No second reviewer has read this yet.
+The simulator's record now [dates it from when the old machine stops](bugs/late-fills-with-no-working-leader.md), if that kept the number. The next section has the verdict.
+
+## The last changes
+A model-run reviewer who wrote none of these judged them by reading. It planted no faults and replayed no seed.
+
+| Check | Verdict |
+|---|---|
+| `SimRouter.oldMachineGone`, `FaultRecordTest` (1246236c) | Right, since the old record counted a voter that had not been admitted. The test bounds the excuse on both sides. **Slightly looser than needed:** it asks only whether the new machine lacks an identity, and not whether the old one was the cause. The stop then counts as a fault too. |
+| `FixBotTest`, `LedgerFront.confirmDesk` (9daeaa90) | Right, and as exact. The old test required an open contract to be called unknown. The fake now fails with no leader, which is harsher. |
+| `BotSessionTest` (b6de88ff) | Stricter. Every old assertion stays, and the mark accepts only the promise's own failure. |
+| `OlderOrdersFirstTest` (920a7ec1) | Stricter. The restored case has the original's steps and assertion. |
+| `ConnectionRoomTest`, `SpareConnectionsTest` (4e0d92e9) | The limits and statuses are the same, and four cases are new. **Slightly looser than needed:** a helper now lets any answer lack `content-length`, where only a 101 needs that. |
+
+Neither looseness is mended.
 
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.

@@ -20,4 +20,4 @@ A child filled 2.9 s late. Router 0 had been replaced by an empty machine, which
 The new one joined as soon as the old one had stopped. About 30 ms after that stop, router 2 lost power. An empty disk needs both peers to recover, so the shard rightly had no majority until router 2 was back.
 
 `FaultRecord` gave the new machine a second to recover from its own start. That second now begins when the old machine stops, if the new one has not been admitted by then. The stop is also recorded as a fault, since it ends a voting process.
-The seed then passes with the same fingerprint. `FaultRecordTest` shows that the majority is not excused 1.1 s later, nor after an old machine that was turned away. No second reviewer has read this change.
+The seed then passes with the same fingerprint. `FaultRecordTest` shows that the majority is not excused 1.1 s later, nor after an old machine that was turned away. A second reviewer [found the change right, but slightly looser than needed](../changed-checks-of-0.5.0.md#the-last-changes).
