@@ -11,4 +11,5 @@ Only one shard should lend: today's rule exists because a lender may not get its
 ## A later kill can miss them
 
 With one session, two kills of the desk cancel every child, but the third leaves 11 live after 60 s.
-`SessionTurns` never resets its 5 loans and 240 deferrals within a leader's term. The proposed fix is to count them afresh for each wait.
+`SessionTurns` never resets its 5 loans and 240 deferrals within a leader's term. With either bound lifted, the third kill works too.
+The proposed fix is to count them afresh for each wait.
