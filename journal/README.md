@@ -129,6 +129,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Laying data out for the collector](data-layout.md)
 - [Dismissing repeats](dismissing-repeats.md)
 - [Figures of 0.3.0](figures-of-0.3.0.md)
+- [Figures of 0.5.0](figures-of-0.5.0.md)
 - [Floods that fed themselves](floods.md)
 - [Inputs at ten times their limits](inputs-at-ten-times-their-limits.md)
 - [Levelling off past the limit](levelling-off.md)
