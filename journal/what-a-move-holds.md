@@ -34,6 +34,18 @@ A hold now lasts for at most a second. It used to end when its order was marked 
 
 A fill that other firms' size hides, and whose report is late, still leaves a hold standing until the cancel is refused. The router then sees exactly what it would see of a live child.
 
+## A feed that is slow to give its time
+
+An adapter may deliver changes at once, and say only now and then how far it has got. A fall then counted for nothing until that time had passed the child's last report, so a child that had filled was still given a hold.
+
+| Option | Outcome |
+|---|---|
+| Date each change by when it was heard, for good | Not built. A lagging feed shows falls from before the child arrived, and each would cost a live child its turn. |
+| Recognise the child's arrival by a rise of exactly its size | Not built. Feeds merge changes, and the desk's children often have equal sizes. |
+| Count a fall from when it was heard, until the feed gives its next time | Chosen. A later rise may be the child, so the bound is what the level shows now. |
+
+Two fills still look like a live child until the feed gives a time or a report comes: one whose level has filled again, and one that leaves as much of the desk's other children at that price.
+
 ## Tests
 
 `OlderOrdersFirstTest` has a case for each of these. Seed 7731907 of `price-run` and `sick-venue` now passes, though any change gives a seed another course.

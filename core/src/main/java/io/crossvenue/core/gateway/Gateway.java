@@ -478,7 +478,9 @@ public final class Gateway {
     /** The feed, last whole at that time, shows a change at a resting child's price, to or from less than its size. */
     public void levelChanged(String childId, long sizeBefore, long size, long feedMicros) {
         ChildWatch watch = poller.watch(childId);
-        if (watch != null && watch.signs.levelChanged(sizeBefore, size, feedMicros) && watch.cancelWanted) {
+        if (watch != null
+                && watch.signs.levelChanged(sizeBefore, size, feedMicros, firstArrivalMicros())
+                && watch.cancelWanted) {
             listener.waitChanged(watch.order);
         }
     }
@@ -497,7 +499,7 @@ public final class Gateway {
         if (shown < child.atRisk()) {
             watch.signs.shows(shown, feedMicros);
         }
-        return Math.min(child.atRisk(), watch.signs.mostLeft());
+        return Math.min(child.atRisk(), watch.signs.mostLeft(shown, feedMicros));
     }
 
     /** The ledger has settled the child without the venue's help. */

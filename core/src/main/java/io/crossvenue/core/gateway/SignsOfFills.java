@@ -24,10 +24,16 @@ final class SignsOfFills {
     /** The feed's time when the level last changed after the cancel had left. */
     private long changedAfterMicros = Long.MIN_VALUE;
 
+    /** The level's last change before any cancel, if it has fallen since the feed last gave a time. */
+    private @Nullable Undated undated;
+
     private boolean cancelRefused;
 
     /** An answer has contradicted the feed, which may leave out deep levels. */
     private boolean feedMisleads;
+
+    /** The level came to have this size between the feed's last time and when that was heard. */
+    private record Undated(long size, long feedMicros, long heardMicros) {}
 
     /** The venue says that so much of the child was working at that time. */
     void reported(long size, long asOfMicros, boolean answer) {
@@ -52,8 +58,10 @@ final class SignsOfFills {
      * The level has changed since the feed's last whole batch. Returns whether that may have happened before any cancel.
      * Once a cancel has left, only the end of the batch can tell, so the change counts when {@link #shows} is called.
      */
-    boolean levelChanged(long sizeBefore, long size, long feedMicros) {
+    boolean levelChanged(long sizeBefore, long size, long feedMicros, long heardMicros) {
         if (cancelledMicros == Long.MAX_VALUE) {
+            boolean fallen = size < sizeBefore || (undated != null && undated.feedMicros == feedMicros);
+            undated = fallen ? new Undated(size, feedMicros, heardMicros) : null;
             shows(sizeBefore, feedMicros);
             shows(size, feedMicros + 1);
         } else {
@@ -76,11 +84,21 @@ final class SignsOfFills {
         }
     }
 
-    /** The most that the child seems to have left. */
-    long mostLeft() {
+    /**
+     * The most that the child seems to have left. A fall that the feed has yet to date is taken to have happened when it
+     * was heard. The feed's next time replaces that guess.
+     *
+     * @param shown what the feed, last whole at {@code feedMicros}, shows of the child
+     */
+    long mostLeft(long shown, long feedMicros) {
         if (cancelRefused) {
             return 0;
+        } else if (feedMisleads) {
+            return Long.MAX_VALUE;
         }
-        return lows == null || feedMisleads ? Long.MAX_VALUE : lows.firstEntry().getValue();
+        long dated = lows == null ? Long.MAX_VALUE : lows.firstEntry().getValue();
+        return undated != null && undated.feedMicros == feedMicros && undated.heardMicros > reportedMicros
+                ? Math.min(dated, Math.max(undated.size, shown))
+                : dated;
     }
 }

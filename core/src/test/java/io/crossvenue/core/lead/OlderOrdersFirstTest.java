@@ -29,7 +29,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
 class OlderOrdersFirstTest {
@@ -249,9 +248,6 @@ class OlderOrdersFirstTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A change counts only once its feed has passed the child's last report",
-            withExceptions = AssertionError.class)
     void norIfThatFeedHasNotSaidHowFarItHasGot() {
         shard.restOnA();
         int price = shard.a.child().price();
@@ -262,6 +258,35 @@ class OlderOrdersFirstTest {
         offerTwoLevels();
 
         assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 600, 0, 100", "0, 100, 30, 70", "500, 0, 100, 0", "0, 20, 50, 0"})
+    void anUndatedLevelBoundsTheHoldOnlyByWhatAFallHasLeft(long first, long second, long last, long free) {
+        shard.restOnA();
+        for (long size : List.of(first, second, last)) {
+            shard.waitMillis(10);
+            shard.a.shows(true, shard.a.child().price(), size);
+        }
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.submit(terms(BUY, 100, 5_000, IOC))))
+                .isEqualTo(free == 0 ? List.of() : List.of(free + " at 5000"));
+    }
+
+    @Test
+    void aFallThatProvesOlderThanTheChildCostsItNoTurn() {
+        long beforeMicros = shard.a.now();
+        shard.waitMillis(10);
+        shard.restOnA();
+        shard.waitMillis(10);
+        shard.a.shows(true, shard.a.child().price(), 500);
+        shard.a.shows(true, shard.a.child().price(), 0);
+        offerTwoLevels();
+
+        shard.market.feed("A").caughtUp(beforeMicros + 1);
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
     }
 
     @Test
