@@ -77,6 +77,9 @@ public final class Gateway {
         /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
         void absent(long order, String childId, int queries);
 
+        /** The resting child expired at that time on the venue's clock. Its report follows with {@link #collectExpiry}. */
+        default void expired(long order, String childId, long venueMicros) {}
+
         /** The venue has said something that cannot be true, and must get no more children. */
         void untrustworthy(String venue, String childId, String how);
 

@@ -226,6 +226,7 @@ final class StatusPoller {
 
     /** Nothing more need be asked about the child while the report waits for its order's turn. */
     void expired(ChildWatch watch, VenueReport.Found report) {
+        listener.expired(watch.order, report.childId(), report.asOfMicros());
         watch.expired = report;
         watch.suspect = false;
         confirm(watch);

@@ -182,6 +182,11 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
+    public void expired(long number, String childId, long venueMicros) {
+        withChild(number, childId, (order, child) -> routing.effects.expired(order, child, venueMicros));
+    }
+
+    @Override
     public void untrustworthy(String venue, String childId, String how) {
         if (proposals.ledger().quarantine(venue).isEmpty()) {
             proposals.propose(new CorrectionCommand.Contradicted(venue, childId, how));

@@ -53,6 +53,11 @@ public final class Book {
 
     private long watchedAskBits;
 
+    /** Hears of size that joins the levels with these bits, until its claims have ended. */
+    private @Nullable OwnBook claimant;
+
+    private long claimedBits;
+
     /** Its place among its feed's books. */
     int key;
 
@@ -213,6 +218,13 @@ public final class Book {
         tellLadders();
     }
 
+    /** A taker has claimed size at this price, so its claims must hear if the level refills. */
+    public void watchClaimed(OwnBook ours, int price) {
+        claimant = ours;
+        claimedBits |= bitOf(price);
+        tellLadders();
+    }
+
     /** One of 64 bits. Prices that are a few ticks apart get different ones, whether a tick is a cent or a tenth. */
     static long bitOf(int price) {
         return 1L << (price % 61);
@@ -275,6 +287,9 @@ public final class Book {
             last(maker).gone(price, sizeBefore, feed.batches());
         }
         side(maker).set(price, size);
+        if (claimant != null && size > sizeBefore && (claimedBits & bitOf(price)) != 0) {
+            claimedLevelGrew(claimant, maker.opposite(), price, size - sizeBefore);
+        }
         if (watcher == null) {
             return;
         }
@@ -285,6 +300,16 @@ public final class Book {
         }
         if (((bid ? watchedBidBits : watchedAskBits) & bitOf(price)) != 0) {
             watcher.levelChanged(this, maker, price, sizeBefore, size);
+        }
+    }
+
+    private void claimedLevelGrew(OwnBook ours, Side taker, int price, long size) {
+        ours.expireClaims(feed);
+        ours.grew(taker, price, size);
+        if (!ours.hasClaims(Side.BUY) && !ours.hasClaims(Side.SELL)) {
+            claimant = null;
+            claimedBits = 0;
+            tellLadders();
         }
     }
 
@@ -299,8 +324,9 @@ public final class Book {
 
     private void tellLadders() {
         boolean watched = watcher != null;
-        bids.notice(listed, shownTick, watched ? watchedBid : Dollars.ONE, watched ? watchedBidBits : 0);
-        asks.notice(listed, shownTick, watched ? watchedAsk : 0, watched ? watchedAskBits : 0);
+        bids.notice(
+                listed, shownTick, watched ? watchedBid : Dollars.ONE, claimedBits | (watched ? watchedBidBits : 0));
+        asks.notice(listed, shownTick, watched ? watchedAsk : 0, claimedBits | (watched ? watchedAskBits : 0));
     }
 
     private static int gcd(int a, int b) {

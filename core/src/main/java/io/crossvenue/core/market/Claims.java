@@ -104,7 +104,7 @@ final class Claims {
         final PriceTotals overtaking = new PriceTotals();
         final PriceTotals overtakingAndDoubted = new PriceTotals();
 
-        /** The most that other firms had at a price before the claims that now stand, where that was seen. */
+        /** The most that other firms had at a price before the claims that now stand, and what has joined since. */
         final Map<Long, Long> othersBefore = new HashMap<>(0);
 
         /** How many are {@link Kind#UNSHOWN}. */
@@ -135,13 +135,25 @@ final class Claims {
         totals(taker).othersBefore.put(taker.cost(price), size);
     }
 
+    /**
+     * Size that joins a level under a taker's claim raises the bound. Otherwise a level that was taken and has refilled
+     * would pass for one that the taker has yet to reach. Size that may be a new child of the desk's does not count.
+     */
+    void grew(Side taker, int price, long size) {
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        if (totals.unshown.at(cost) == 0) {
+            totals.othersBefore.computeIfPresent(cost, (same, before) -> before + size);
+        }
+    }
+
     void forgetOthers(Side taker, int price) {
         totals(taker).othersBefore.remove(taker.cost(price));
     }
 
     /**
-     * The most that other firms can have at a price. Size beyond what they were last seen to have would be new, and no
-     * order waits for that. A child that may have traded may also have left its {@link Kind#SPARE spare} size.
+     * The most that other firms can have at a price. No order waits for size that the feed has never
+     * shown. A child that may have traded may also have left its {@link Kind#SPARE spare} size.
      *
      * @param others the displayed size less the desk's own, which is negative if the feed does not show all of that
      */

@@ -121,6 +121,11 @@ public final class OwnBook {
         return Math.max(0, displayed - restingSize(maker, price));
     }
 
+    public boolean has(Own resting) {
+        OwnLevel level = restingAt(resting.side(), resting.price());
+        return level != null && level.has(resting);
+    }
+
     /** What may yet fill of a resting child, or 0 if it is not here. */
     public long sizeOf(Own resting) {
         OwnLevel level = restingAt(resting.side(), resting.price());
@@ -257,6 +262,13 @@ public final class OwnBook {
                         taker,
                         price,
                         Math.max(0, claims().othersAtMost(taker, price, lessOwn(taker, price, displayed))));
+    }
+
+    /** The feed shows that so much has joined a level. */
+    void grew(Side taker, int price, long size) {
+        if (claims != null) {
+            claims.grew(taker, price, size);
+        }
     }
 
     /** Whether children have claimed all of a level that a taker could ever get. */

@@ -124,6 +124,10 @@ public final class OwnLevel {
         }
     }
 
+    boolean has(Own child) {
+        return sizes.containsKey(child);
+    }
+
     void remove(Own child) {
         Long old = sizes.remove(child);
         if (places != null) {

@@ -13,12 +13,9 @@ import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.venue.Guarantees;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A's feed already shows that a child of the desk's has gone. Other firms bid 0.43 there, and B bids only 0.42. */
 class SubtractedTwiceTest {
-    private static final String NOTE = "journal/bugs/two-prices-passed-over.md";
-
     private final TestShard shard = new TestShard(Finality.ORDERED);
     private final ScriptedVenue a = shard.a;
 
@@ -30,7 +27,6 @@ class SubtractedTwiceTest {
     }
 
     @Test
-    @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
     void aBidThatExpiredJustBeforeItsOrderHidesNothing() {
         ownBidExpiresBeforeItsOrder(50);
 
@@ -39,20 +35,29 @@ class SubtractedTwiceTest {
 
     @Test
     void aRefillIsTakenOnceTheEarlierTakerHasReported() {
-        levelIsTakenAndRefilled();
+        levelIsTakenAndRefilled(65);
         earlierTakerReports();
 
         assertGoesToA(sell());
     }
 
     @Test
-    @ExpectedToFail(value = NOTE, withExceptions = AssertionError.class)
     void aRefillIsTakenThoughTheEarlierTakersReportIsLate() {
-        levelIsTakenAndRefilled();
+        levelIsTakenAndRefilled(65);
         long order = sell();
         earlierTakerReports();
 
         assertGoesToA(order);
+    }
+
+    @Test
+    void soIsTheRefillOfALevelThatWasOnlyPartlyTaken() {
+        levelIsTakenAndRefilled(80);
+        long order = sell();
+        earlierTakerReports();
+        shard.waitMillis(60);
+
+        assertThat(shard.order(order).children()).extracting(Child::venue).containsOnly("A");
     }
 
     /** A keeps expiries in whole seconds, so the child ends at 2 s. */
@@ -69,19 +74,19 @@ class SubtractedTwiceTest {
         feedShows(65);
     }
 
-    private void levelIsTakenAndRefilled() {
+    private void levelIsTakenAndRefilled(long shown) {
         for (int trip = 0; trip < 20; trip++) {
             feedShows(65);
             sell();
             shard.waitMillis(200);
             a.reports(ChildState.FILLED, 65, ScriptedVenue.fill("trip" + trip, 65));
         }
-        feedShows(65);
+        feedShows(shown);
         sell();
         shard.waitMillis(10);
-        feedShows(0);
+        feedShows(shown - 65);
         shard.waitMillis(20);
-        feedShows(65);
+        feedShows(shown);
         shard.waitMillis(120);
         a.feedCatchesUp();
     }

@@ -106,28 +106,43 @@ public final class ChildEffects {
         }
     }
 
+    /** Its venue has expired the resting child. It leaves the book now, though its end may wait for its turn in the log. */
+    public void expired(Order order, Child child, long venueMicros) {
+        leftBook(order, child, child.atRisk(), new Moment(venueMicros, true), venueMicros);
+    }
+
     public void ended(Order order, Child child, Moment told) {
-        Own ours = Liquidity.ownChild(order, child);
         OwnBook book = bookOf(order, child);
-        Moment arrival = ours.resting() ? null : book.arrival(child.id());
+        if (child.intent().resting()) {
+            long size = switch (child.state()) {
+                case CANCELLED -> child.intent().size() - child.filled();
+                case FILLED -> book.sizeOf(Liquidity.ownChild(order, child));
+                default -> 0;
+            };
+            leftBook(order, child, size, told, child.endedAtMicros());
+        } else {
+            takerEnded(book, order, child, told);
+        }
+        liquidity.costs.ended(order, child);
+        sweep.childEnded(book, liquidity.feed(child.venue()));
+    }
+
+    private void takerEnded(OwnBook book, Order order, Child child, Moment told) {
+        Own ours = Liquidity.ownChild(order, child);
+        Moment arrival = book.arrival(child.id());
         Moment when = arrival == null ? told : told.notBefore(arrival.earliestMicros());
-        if (ours.resting()) {
-            leftBook(book, ours, child, when);
-        } else if (child.itemised() == child.filled()) {
+        if (child.itemised() == child.filled()) {
             fillsKnown(order, child, when);
         } else {
             book.arrives(child.id(), when);
         }
         if (stoppedAtOwn(child)) {
             book.stoppedAtOwn(ours.side(), ours.price());
-        } else if (!ours.resting() && child.state() == ChildState.CANCELLED) {
+        } else if (child.state() == ChildState.CANCELLED) {
             book.markGone(ours.side(), ours.price(), fellShortMicros(child, when));
             book.doubtOvertakers(ours.side(), ours.price(), when.venueMicros());
         }
         liquidity.closed(order, child);
-        liquidity.costs.ended(order, child);
-        liquidity.restingSizes.ended(order, child);
-        sweep.childEnded(book, liquidity.feed(child.venue()));
     }
 
     /** An answer does not say when a child ended. It is taken to have had a usual trip, or size that is back since would be hidden. */
@@ -153,20 +168,17 @@ public final class ChildEffects {
         book.release(taker.id());
     }
 
-    private static void leftBook(OwnBook book, Own ours, Child child, Moment when) {
-        boolean shown = !book.stands(child.id());
-        long size = switch (child.state()) {
-            case CANCELLED -> child.intent().size() - child.filled();
-            case FILLED -> book.sizeOf(ours);
-            default -> 0;
-        };
-        // After a reduction that was never confirmed, the venue may have had less.
-        markLeft(
-                book,
-                ours,
-                size,
-                when,
-                shown && child.intent().leastSize() == child.intent().size());
+    /** A child that has {@link #expired} comes here again at its end, and its size must be marked only once. */
+    private void leftBook(Order order, Child child, long size, Moment when, long endedAtMicros) {
+        Own ours = Liquidity.ownChild(order, child);
+        OwnBook book = bookOf(order, child);
+        if (book.has(ours)) {
+            // After a reduction that was never confirmed, the venue may have had less.
+            boolean sizeKnown = child.intent().leastSize() == child.intent().size();
+            markLeft(book, ours, size, when, sizeKnown && !book.stands(child.id()));
+            liquidity.closed(order, child);
+            liquidity.restingSizes.ended(order, child, endedAtMicros);
+        }
         book.release(child.id());
         book.release(leaving(child));
         book.release(shrinking(child));

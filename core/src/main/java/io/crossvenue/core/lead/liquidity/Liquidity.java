@@ -329,6 +329,7 @@ public final class Liquidity {
             if (size > 0) {
                 long spare = Math.max(0, Math.min(size, passed - beyond));
                 ours.willChange(side, price, ladder.size(rank));
+                leg.book().watchClaimed(ours, price);
                 if (size > spare) {
                     ours.claim(childId, side, price, size - spare);
                 }

@@ -183,7 +183,7 @@ public final class RestingSizes {
         for (Child was : before.unsettledChildren()) {
             Child child = after.child(was.id());
             if (child != null && child.state().ended() && !was.state().ended()) {
-                ended(after, child);
+                ended(after, child, child.endedAtMicros());
             } else if (child != null && was.state() == ChildState.PENDING && child.state() == ChildState.WORKING) {
                 acknowledged(after, child);
             } else if (child != null && child.intent().size() < was.intent().size()) {
@@ -193,10 +193,10 @@ public final class RestingSizes {
         }
     }
 
-    void ended(Order order, Child child) {
+    void ended(Order order, Child child, long atMicros) {
         if (child.intent().resting() && child.acknowledgedAtMicros() != 0) {
             long size = child.intent().size() - (child.state() == ChildState.FILLED ? 0 : child.filled());
-            note(new Change(order, child, size, false, child.endedAtMicros()));
+            note(new Change(order, child, size, false, atMicros));
         }
     }
 
