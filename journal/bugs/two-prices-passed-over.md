@@ -1,8 +1,8 @@
 # Two sales that passed over a better bid
 
-**Open.** At `674533ba`, two of 3,000 campaign seeds fail with `price-passed-over`. The audit is right both times: the leader subtracted a child's size from a level whose feed already showed that the child had gone. Each order filled whole and within its limit.
+**Fixed in `dbd22aa9`.** At `674533ba`, two of 3,000 campaign seeds failed with `price-passed-over`. The audit was right both times: the leader subtracted a child's size from a level whose feed already showed that the child had gone. Each order filled whole and within its limit.
 
-We replayed each seed with the planner printing what it saw, and the fingerprints stayed the same. `SubtractedTwiceTest` has a marked test of each bug, beside a passing one that differs only in the cause. Neither fix has been tried.
+We replayed each seed with the planner printing what it saw, and the fingerprints stayed the same. `SubtractedTwiceTest` has a test of each bug, beside one that differs only in the cause. Both seeds now pass, but a fix can change a seed's whole run, so the tests are the better evidence.
 
 ## An expired child still hides its level
 
@@ -10,7 +10,8 @@ We replayed each seed with the planner printing what it saw, and the fingerprint
 
 **Cause.** The desk's own bid for 3,027 had rested at that level. Birch expired it 50 ms before its order's end, and 36 ms before the sale's child left. `VenueExpiry.canWait` puts such a report aside until the order expires, so that a crowd of expiries is taken in at a pace. It always does so in an order's last 100 ms. Nothing tells `OwnBook` meanwhile, so the planner took 3,027 from the 150 on the feed, and found nothing free or in doubt.
 
-**Proposed fix.** Keep the pace of the log, but tell `ChildEffects` at once when a report is put aside. It should resize the child to 0, as `absent` does, and mark its size as left at the report's time. The child's later end must not mark it again. The child must also stop standing in a taker's way, or a taker that meets it must have the report taken in at once.
+**Fix.** The log keeps its pace, but `ChildEffects.expired` takes the child out of `OwnBook` as soon as the report comes. It then hides no size and stands in no taker's way, and its later end marks nothing again.
+We did not measure what this costs when a crowd expires. An expiry whose report is itself late or lost is still not known until the venue answers.
 
 ## A taker with a late report hides a refill
 
@@ -20,4 +21,7 @@ We replayed each seed with the planner printing what it saw, and the fingerprint
 
 Our first guess, that the leader took alder for silent, was wrong: alder counted as ready.
 
-**Proposed fix.** Watch the levels that takers are aimed at. If the feed shows one shrink after the child could have arrived, drop the bound with `Claims.forgetOthers`. A refill is then in doubt, and a later order waits for the report. The claim itself must stay, since another firm may have emptied the level. More orders will wait, so compare prices and times on paired seeds.
+**Fix.** A book now tells the claims of all size that joins a level at which a taker is aimed, and `Claims.grew` raises the bound by as much. So the doubt is as large as all the level's falls, where it used to be only the net fall. The claim itself stays, since another firm may have emptied the level.
+
+We had first meant to drop the bound whenever such a level shrinks. That would put a whole claim in doubt when another firm takes one contract, so it was not built.
+Two refills still raise no bound: one that comes in the same update as the take, and one that comes while a resting child of the desk's is joining or leaving that level.
