@@ -48,6 +48,18 @@ After most routers have rebooted, a front confirms no key until every shard has 
 The wrong guess was that a router which cannot confirm a key cannot tell a live bot from a dead one. It can: the front and the leader both check the key against the desks that they have.
 What remains is a restore that forgot a revocation, while the shard that knows of it is down. That key can then keep its own trader's orders resting, which a stopped clock would do for nothing. It logs nothing, and is told nothing.
 
+## While a FIX session is full of cancels
+
+A cancel is never refused for room, so a session with 10,000 unanswered cancels, or 20,000 mass cancels, stopped reading its socket. Its heartbeats waited there too, and a live engine's lease lapsed.
+
+| Option | Verdict |
+|---|---|
+| Renew for as long as the router is not reading | Tried first, past the bound below. Its test of an engine that hangs up failed: a socket that is not read shows no end of stream, so a dead bot kept its orders. |
+| Log the engine out at once | A short burst of cancels would end a healthy session. |
+| Go on reading, and keep the bytes unhandled | Chosen (`HeldInput`). Each read renews the lease, and silence renews nothing. |
+
+The bytes are bounded at 2 MiB, which is hours of heartbeats. Past that the socket is not read, and after a third of the lease the engine is logged out. A live one renews with its next Logon, and replays what was not handled.
+
 ## While no Logon can succeed
 
 With shard 0 down, every router shut its FIX port. An engine whose router had died could not be heard, so its lease lapsed on the shards that worked.

@@ -60,6 +60,12 @@ public abstract class FixLink extends FixStream {
         super.pauseReading(paused);
     }
 
+    @Override
+    public void holdInput(boolean now) {
+        pulse.deaf(now);
+        super.holdInput(now);
+    }
+
     protected abstract void started();
 
     /** Any message, session-level or not. */

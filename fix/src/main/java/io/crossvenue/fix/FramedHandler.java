@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract class FramedHandler implements Connection.Handler {
     private final int frameBytesMax;
+    private final HeldInput held = new HeldInput();
     private ByteBuffer unread = ByteBuffer.allocate(512).order(ByteOrder.LITTLE_ENDIAN);
     private @Nullable Connection connection;
     private @Nullable String closing;
+    private boolean holding;
 
     protected FramedHandler(int frameBytesMax) {
         this.frameBytesMax = frameBytesMax;
@@ -32,6 +34,9 @@ public abstract class FramedHandler implements Connection.Handler {
 
     /** The frames of one read have all been delivered. It is also called if one of them closed the connection. */
     protected void readEnded() {}
+
+    /** Bytes have come while the input is held. */
+    protected void heardWhileHeld() {}
 
     /** Must close the connection, and may say something first. */
     protected void unreadable(String why) {
@@ -64,9 +69,33 @@ public abstract class FramedHandler implements Connection.Handler {
     }
 
     public void pauseReading(boolean paused) {
+        pauseSocket(paused);
+    }
+
+    private void pauseSocket(boolean paused) {
         if (connection != null && closing == null) {
             connection.pauseReading(paused);
         }
+    }
+
+    /**
+     * While the input is held no more reads are cut into frames, but the socket is still read, up to a bound. Letting go
+     * delivers what has gathered, so never do that during {@link #frame}.
+     */
+    public void holdInput(boolean now) {
+        boolean wasFull = held.isFull();
+        holding = now;
+        while (!holding && !held.isEmpty()) {
+            deliver(held.take());
+        }
+        if (wasFull && !held.isFull()) {
+            pauseSocket(false);
+        }
+    }
+
+    /** Whether so much input is held that the socket is no longer read. */
+    public final boolean heldInputFull() {
+        return held.isFull();
     }
 
     protected final void write(ByteBuffer bytes, long backlogBytesMax) {
@@ -92,6 +121,18 @@ public abstract class FramedHandler implements Connection.Handler {
 
     @Override
     public final void received(ByteBuffer bytes) {
+        if (!holding) {
+            deliver(bytes);
+            return;
+        }
+        held.add(bytes);
+        if (held.isFull()) {
+            pauseSocket(true);
+        }
+        heardWhileHeld();
+    }
+
+    private void deliver(ByteBuffer bytes) {
         try {
             while (bytes.hasRemaining() && closing == null) {
                 take(bytes);
@@ -105,6 +146,9 @@ public abstract class FramedHandler implements Connection.Handler {
 
     @Override
     public final void closed(String why) {
+        while (!held.isEmpty()) {
+            deliver(held.take()); // The other end sent this before it hung up.
+        }
         if (closing == null) {
             closing = why;
         }

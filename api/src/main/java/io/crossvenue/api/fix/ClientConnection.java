@@ -104,7 +104,7 @@ final class ClientConnection implements SessionApplication {
                 ? null
                 : new SessionLease(
                         tasks, front, connections.apiThread.readClock().line(), asked, this::leaveCutOffRouter);
-        renewLease(); // An engine that cannot log on yet is alive all the same.
+        alive(); // An engine that cannot log on yet is alive all the same.
         front.openSession(new FixSession.Id(trader, logon.senderCompId()), id, logon.restarts(), connections.timing())
                 .whenComplete((opened, failure) -> tasks.run(() -> {
                     if (failure == null) {
@@ -131,7 +131,7 @@ final class ClientConnection implements SessionApplication {
 
     private long startTrading(Trader known, Logon logon, Front.OpenedSession opened, long nextExpected) {
         Checkpoints resumed = new Checkpoints(tasks, connections.saver, opened.was(), id, logon, nextExpected);
-        trading = new TradingSession(tasks, front, known, resumed, logon, id, opened.epoch(), connections);
+        trading = new TradingSession(tasks, front, known, resumed, logon, id, opened.epoch(), connections, lease);
         checkpoints = resumed;
         resumed.saveFirst();
         LOG.debug("{} logged on over FIX", trader);
@@ -174,10 +174,11 @@ final class ClientConnection implements SessionApplication {
         if (audit != null) {
             audit.received(message.fields());
         }
-        renewLease();
+        alive();
     }
 
-    private void renewLease() {
+    @Override
+    public void alive() {
         if (lease != null) {
             lease.heard();
         }

@@ -40,6 +40,14 @@ final class SessionLease {
         renewSoon();
     }
 
+    /** The router has stopped reading the socket. Only a new Logon can show whether the engine lives, and that takes time. */
+    void cannotHear() {
+        if (tasks.loop().nowNs() - heardNs >= ttlNs() / 3) {
+            tasks.session()
+                    .end("too many messages are waiting for any more to be read; log on again to keep the lease");
+        }
+    }
+
     @SuppressWarnings("FutureReturnValueIgnored")
     private void renewSoon() {
         owed = resting;

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A session that has logged on: it follows its trader's orders, and takes requests while it has room for them. An auditor's follows everyone's, and takes none. */
 final class TradingSession implements Front.StreamListener {
@@ -43,6 +44,7 @@ final class TradingSession implements Front.StreamListener {
     private final StreamTurns turns;
     private final SessionRequests requests;
     private final LeftCancels leftCancels;
+    private final @Nullable SessionLease lease;
 
     private final MassCancels massCancels;
     private final String senderCompId;
@@ -53,7 +55,7 @@ final class TradingSession implements Front.StreamListener {
 
     private final Front.Subscription subscription;
 
-    private boolean readingPaused;
+    private boolean inputHeld;
     private boolean live;
     private int openingOrders;
     private int unansweredMassCancels;
@@ -68,8 +70,9 @@ final class TradingSession implements Front.StreamListener {
             Logon logon,
             long connection,
             SessionEpoch epoch,
-            FixConnections connections) {
-
+            FixConnections connections,
+            @Nullable SessionLease lease) {
+        this.lease = lease;
         leftCancels = connections.leftCancels;
         this.tasks = tasks;
         massCancels = connections.massCancels;
@@ -191,8 +194,8 @@ final class TradingSession implements Front.StreamListener {
         }
         if (request.origin().replayed()) {
             sessionContext.checkpoints().replayed(request.origin().sequence());
-            if (!readingPaused) {
-                pauseInputWhileBusy();
+            if (!inputHeld) {
+                holdInputWhileBusy();
             }
         }
 
@@ -207,8 +210,8 @@ final class TradingSession implements Front.StreamListener {
         } catch (Refusal impossibleName) {
             refuse(request, impossibleName);
         }
-        if (!readingPaused && fullOfCancels()) {
-            pauseInputWhileBusy();
+        if (!inputHeld && fullOfCancels()) {
+            holdInputWhileBusy();
         }
     }
 
@@ -260,14 +263,17 @@ final class TradingSession implements Front.StreamListener {
     }
 
     /** A cancel is never refused for want of room, so the input waits while the session is full of cancels. */
-    private void pauseInputWhileBusy() {
+    private void holdInputWhileBusy() {
         boolean busy = fullOfCancels() || sessionContext.sink().crowded();
-        if (busy != readingPaused) {
-            readingPaused = busy;
-            tasks.session().pauseInput(busy);
+        if (busy && lease != null && tasks.session().heldInputFull()) {
+            lease.cannotHear();
+        }
+        if (busy != inputHeld) {
+            inputHeld = busy;
+            tasks.session().holdInput(busy);
         }
         if (busy) {
-            tasks.later(WAIT_NS, this::pauseInputWhileBusy);
+            tasks.later(WAIT_NS, this::holdInputWhileBusy);
         }
     }
 

@@ -2,14 +2,11 @@ package io.crossvenue.api.fix;
 
 import static io.crossvenue.api.fix.Bench.BUY_100;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Mass cancels and leases in the cases that a healthy cluster seldom shows. */
 class BotSessionTest {
@@ -176,27 +173,74 @@ class BotSessionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A session that is full of cancels is not read",
-            withExceptions = MultipleFailuresError.class)
     void alsoOnceTheSessionIsFullOfThem() {
-        int renewals = renewalsBehindCancels(TradingSession.CANCELS_MAX);
+        assertThat(renewalsBehindCancels(TradingSession.CANCELS_MAX)).isGreaterThanOrEqualTo(7);
+    }
 
-        assertSoftly(promise -> promise.assertThat(renewals).isPositive());
+    @Test
+    void orFullOfMassCancels() {
+        RawTrader leased = logOnWithLease();
+        cluster.answers.shut();
+        for (int n = 0; n < MassCancels.OF_SESSION_MAX; n++) {
+            leased.queue("q", "11=q" + n + "|530=7|1=account" + n + "|60=" + leased.time(0));
+        }
+        heartbeat(leased, 1);
+
+        assertThat(renewalsDuring(() -> heartbeat(leased, 7))).isGreaterThanOrEqualTo(7);
+        assertThat(leased.heard(35)).doesNotContain("35=r");
+    }
+
+    @Test
+    void anEngineThatFallsSilentBehindThemRenewsNothing() {
+        RawTrader leased = leaveUnanswered(TradingSession.CANCELS_MAX + 1_000);
+
+        assertThat(renewalsDuring(() -> bench.pass(7))).isZero();
+        assertThat(leased.closed).isFalse();
+    }
+
+    @Test
+    void cancelsThatWaitedInMemoryOrInTheSocketAreAllAnswered() {
+        int cancels = 4 * TradingSession.CANCELS_MAX;
+        RawTrader leased = leaveUnanswered(cancels);
+
+        cluster.answers.open();
+        heartbeat(leased, 2);
+
+        assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(cancels);
+    }
+
+    @Test
+    void anEngineThatCanNoLongerBeHeardIsSentAwayWhileItsLeaseHasTimeLeft() {
+        RawTrader leased = leaveUnanswered(4 * TradingSession.CANCELS_MAX);
+
+        heartbeat(leased, 2);
+
+        assertThat(leased.heard(35, 58)).anyMatch(heard -> heard.matches("35=5 58=.*log on again to keep the lease"));
+        assertThat(renewalsDuring(this::logOnWithLease)).isPositive();
     }
 
     /** Counts them for longer than the lease lasts, while none of the cancels is answered. */
     private int renewalsBehindCancels(int cancels) {
+        RawTrader leased = leaveUnanswered(cancels);
+        int renewals = renewalsDuring(() -> heartbeat(leased, 7));
+        assertThat(leased.closed).isFalse();
+        return renewals;
+    }
+
+    private int renewalsDuring(Runnable time) {
+        int before = cluster.renewals;
+        time.run();
+        return cluster.renewals - before;
+    }
+
+    private RawTrader leaveUnanswered(int cancels) {
         RawTrader leased = logOnWithLease();
         cluster.answers.shut();
         for (int n = 0; n < cancels; n++) {
             leased.queue("F", "11=c" + n + "|41=none|37=K777|55=SNOW|54=1");
         }
         heartbeat(leased, 1);
-        int before = cluster.renewals;
-        heartbeat(leased, 7);
-        assertThat(leased.closed).isFalse();
-        return cluster.renewals - before;
+        return leased;
     }
 
     private RawTrader logOnWithLease() {

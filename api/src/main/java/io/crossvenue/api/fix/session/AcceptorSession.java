@@ -121,16 +121,23 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         resender.askIfRead();
     }
 
-    /** Stops or resumes reading. */
-    public void pauseInput(boolean now) {
+    @Override
+    public void holdInput(boolean now) {
         resendRequests.readingPaused(now);
-        pauseReading(now);
+        super.holdInput(now);
+    }
+
+    @Override
+    protected void heardWhileHeld() {
+        if (active()) {
+            application.alive();
+        }
     }
 
     /** Answers the Logon that the application was given. */
     public void accept(Logon logon) {
         orEnd(() -> {
-            pauseInput(false);
+            pauseReading(false);
             if (logon.restarts() || logon.nextExpected() != 0) {
                 inbound.expect(application.resume(logon.nextExpected()));
                 continueFrom(logon.reset() ? 1 : Math.max(1, logon.nextExpected()));
@@ -237,7 +244,7 @@ public final class AcceptorSession extends FixLink implements MessageSink {
         sequenceNumbers.heard(logonIn);
         inbound.handled(logonIn);
         stage = Stage.OPENING;
-        pauseInput(true);
+        pauseReading(true);
         application.logon(logon);
     }
 

@@ -20,6 +20,9 @@ public interface SessionApplication {
     /** A message of any type has come after the Logon, and has yet to be handled. */
     void heard(Inbound message);
 
+    /** The trader has sent something, which may have to wait before it is {@link #heard}. */
+    void alive();
+
     /** An application message. It may throw {@link BadField}, before it has acted. */
     void message(Inbound message);
 
