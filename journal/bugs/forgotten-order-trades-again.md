@@ -41,7 +41,17 @@ Refusing every submit that might be a repeat is safe in all four cases, but a ne
 While an order may be unnamed, a submit that is dated before the loss now gets the same 504 as a named one (`EntryDeadline.requireNoLostRepeat`). The cost is that, after a waiver, such a submit is refused even if it never traded.
 So the table holds only for a repeat with no date: plain HTTP, or a PossResend with a new TransactTime.
 
-The last row is still an open bug, with a marked test in `LostHistoryTest`. A Bloom filter would bound the memory, but not the wait: an hour at the peak is millions of children, which venues list 200 at a time while the desk stays closed.
+**Past the bound, the shard now fails closed.** In the other rows a loss may not have happened at all, or an operator chose the risk. Here the shard knows that orders are unnamed, and nobody chose that.
+The ledger notes when a list skipped ahead or tags were dropped (`overflowMicros`). For `retentionDays` after that, a submit enters only if its sender says that it is new: it has a `Crossvenue-Decided` after the loss, or is a FIX order that is not marked as resent.
+Any other gets 504, with a text that says what to add. The cost falls on plain HTTP clients of that shard, which must add the header, and on resent FIX orders that never entered.
+
+| Option | Verdict |
+|---|---|
+| Keep every tag, on disk or in a Bloom filter | Not built. It bounds the memory, but not the wait: an hour at the peak is millions of children, which venues list 200 at a time while the desk stays closed. |
+| Refuse undated submits whenever an order may be unnamed | Not built. With a venue that cannot list, plain clients would be shut out for a week after every first start. |
+| Refuse them only past the bound | Chosen. |
+
+A repeat that claims a new date, such as a command that is run again with the same id, is still taken at its word.
 
 **Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder` there shows the limit.
 

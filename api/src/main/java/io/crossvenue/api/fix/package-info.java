@@ -77,7 +77,7 @@
  * <ul>
  *   <li>Without shard 0, a session may have 4,000 unanswered orders and replacements on other shards. If the refusal of
  *       one more cannot be saved, it gets no answer, and a Logout follows once shard 0 is in reach.
- *   <li>Cancels are never refused. With 10,000 unanswered, the router stops reading for a while. Messages that
+ *   <li>Cancels are never refused. With 10,000 unanswered, later messages wait, but renew a lease. Messages that
  *       it has yet to read renew no lease.
  *   <li>The router keeps 64 KiB of reports for a ResendRequest. If more are asked for, it logs the session out, and the
  *       next Logon recovers them.
@@ -86,7 +86,7 @@
  *       Any more are left to the engine's replay.
  *   <li>Mass cancels are never refused either. While a shard is down and over 10,000 of a trader's wait on one API
  *       thread, one that a later cancel of its connection covers gets BusinessMessageReject reason 0, which names that
- *       cancel. With 20,000 unanswered, the router stops reading the session for a while. Past 40,000, those from closed
+ *       cancel. With 20,000 unanswered, the session's later messages wait likewise. Past 40,000, those from closed
  *       connections are left to the engine's replay.
  *   <li>Past 1,000 refused replacements and cancels on a connection, or 1,000 of a trader's open orders on a shard, an
  *       unknown ClOrdID always gets reason 1.

@@ -48,6 +48,7 @@ public final class HistoryIntegrity implements History {
     private boolean mayBePull;
     private ForgottenOrders forgotten;
     private long unnamedMicros;
+    private long overflowMicros;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -81,6 +82,7 @@ public final class HistoryIntegrity implements History {
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
         unnamedMicros = state.unnamedMicros();
+        overflowMicros = state.overflowMicros();
         state.cancels().forEach(this::remember);
     }
 
@@ -98,7 +100,8 @@ public final class HistoryIntegrity implements History {
                 lastLossMicros,
                 mayBePull,
                 forgotten,
-                unnamedMicros);
+                unnamedMicros,
+                overflowMicros);
     }
 
     @Override
@@ -153,6 +156,11 @@ public final class HistoryIntegrity implements History {
         // A venue that has not listed may be the only witness of a loss.
         long lossMicros = Math.max(lastLossMicros(), restart.atMicros());
         return restart.unchecked().isEmpty() ? Math.min(lossMicros, unnamedMicros) : lossMicros;
+    }
+
+    @Override
+    public long overflowMicros() {
+        return overflowMicros;
     }
 
     @Override
@@ -368,11 +376,17 @@ public final class HistoryIntegrity implements History {
         if (!news.isEmpty()) {
             forgotten = forgotten.plus(news);
         }
-        boolean full = forgotten.orders() > ForgottenOrders.ORDERS_MAX;
-        if (full) {
+        if (forgotten.orders() > ForgottenOrders.ORDERS_MAX) {
             forgotten = forgotten.withoutTheOldest();
+            overflowed(atMicros);
         }
-        return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
+        return (untagged && unnamed(atMicros)) || !news.isEmpty();
+    }
+
+    public boolean overflowed(long atMicros) {
+        boolean later = atMicros > overflowMicros;
+        overflowMicros = Math.max(overflowMicros, atMicros);
+        return unnamed(atMicros) || later;
     }
 
     public boolean unnamed(long atMicros) {

@@ -110,10 +110,12 @@ public sealed interface HistoryCommand extends Command {
     }
 
     /** A venue cannot list its children, or some are too many to read, so a lost order may go unnamed. */
-    record Unlisted() implements HistoryCommand {
+    record Unlisted(boolean tooMany) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().unnamed(atMicros);
+            return tooMany
+                    ? ledger.integrity().overflowed(atMicros)
+                    : ledger.integrity().unnamed(atMicros);
         }
     }
 

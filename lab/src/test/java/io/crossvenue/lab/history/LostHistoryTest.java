@@ -9,6 +9,7 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
@@ -23,8 +24,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** The venues remember children that a cluster has forgotten, so no id may be given out again, and no submit taken again. */
 class LostHistoryTest {
@@ -132,20 +131,42 @@ class LostHistoryTest {
 
         assertThat(submit("o999", buy(7))).isEqualTo(Kind.FORGOTTEN);
         assertThat(submit("o400", terms)).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("o400", 7).filled()).as("it was skipped").isEqualTo(7_00);
     }
 
     @Test
-    @ExpectedToFail(value = "Only the newest forgotten orders are listed", withExceptions = MultipleFailuresError.class)
     void anUndatedRepeatOfOneOfTheOldestDoesNotTradeAgain() {
         forgetTooMany();
         long before = routers.childrenAtVenue();
 
-        CompletableFuture<?> repeat = routers.leader().send(front -> front.submit(key("o400"), buy(7)));
-        routers.await(repeat::isDone);
+        assertThatThrownBy(() -> routers.trade("o400", 7)).hasMessageContaining("Crossvenue-Decided");
+        routers.leader().host.kill();
+        routers.awaitReady();
+        assertThat(submit("o400", buy(7))).isEqualTo(Kind.FORGOTTEN);
+        assertThat(submit("o400", overFix(0))).as("resent over FIX").isEqualTo(Kind.FORGOTTEN);
         routers.runFor(1_000);
 
-        assertSoftly(promise -> promise.assertThat(routers.childrenAtVenue()).isEqualTo(before));
+        assertThat(routers.childrenAtVenue()).isEqualTo(before);
+    }
+
+    @Test
+    void ordersThatSayTheyAreNewStillEnterAndSoDoAllAfterRetention() {
+        forgetTooMany();
+        routers.nodes.forEach(node -> node.host.skewClock(0));
+        routers.runFor(5_000);
+        long before = routers.childrenAtVenue();
+        long decidedMicros = routers.leader().router.clockMicros();
+
+        routers.ask(front -> front.submit(key("dated"), buy(7), front.now().decidedAt(decidedMicros)));
+        routers.ask(front -> front.submit(key("first sent"), overFix(1)));
+        routers.runFor(125_000);
+        routers.restartKeepingOrdersFor(120_000);
+        routers.trade("undated", 7);
+
+        assertThat(routers.childrenAtVenue()).isEqualTo(before + 3);
+    }
+
+    private static Terms overFix(long token) {
+        return buy(7).with(OrderOptions.NONE.withFix(new FixOrigin(token, 0, List.of(), null)));
     }
 
     private Terms forgetTooMany() {

@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.history.History;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.router.archive.Archive;
@@ -106,13 +107,33 @@ public final class EntryDeadline {
     }
 
     /** A submit that says that it was decided before a loss may have made a lost order which no venue has named. */
-    void requireNoLostRepeat(Timing timing) {
+    void requireNoLostRepeat(Terms terms, Timing timing) {
+        requireDateAfterOverflow(terms, timing);
         long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
         if (unnamedMicros != 0 && timing.fixed() && timing.date().earliestMicros() <= unnamedMicros) {
             throw new Refusal(
                     Kind.FORGOTTEN,
                     "the cluster may have lost history since this order was decided, so it may have traded, and is not entered"
                             + STOP);
+        }
+    }
+
+    /** Once a shard has forgotten more orders than it can name, only its sender can say that a submit is new. */
+    private void requireDateAfterOverflow(Terms terms, Timing timing) {
+        long overflowMicros = term.leader.ahead().history().overflowMicros();
+        if (overflowMicros == 0 || overflowMicros < keptSinceMicros()) {
+            return;
+        }
+        FixOrigin fix = terms.options().fix();
+        boolean saysWhen = fix == null ? timing.statesDecision() : fix.token() != 0;
+        if (!saysWhen) {
+            throw new Refusal(
+                    Kind.FORGOTTEN,
+                    "the cluster has lost more orders than it can name, and this may repeat one, so it is not entered. "
+                            + (fix == null
+                                    ? "Send new orders with a Crossvenue-Decided header"
+                                    : "Send new orders without PossDupFlag(43) or PossResend(97)")
+                            + ". If this is a repeat, stop it, and ask an operator to reconcile");
         }
     }
 

@@ -102,7 +102,7 @@ public final class OrderHandler {
                         caller,
                         deadline.enter(call.terms(), () -> {
                             LastWord lastWord = context.lastWord(caller);
-                            deadline.requireNoLostRepeat(lastWord.timing());
+                            deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
                             lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
                             budget.checkSubmit(ahead().orders());
                             budget.checkPosition(ahead().positions(), key);
