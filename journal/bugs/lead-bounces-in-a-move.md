@@ -1,13 +1,21 @@
 # The lead bounces when only a leaving replica reaches the venues
 
-**Open.** Campaign seed 62000319 fails at `674533ba`. A move never ends, and traders miss nine corrections, so their totals differ from the venues'.
+**Fixed.** Campaign seed 62000319 failed at `674533ba`. A move never ended, and traders missed nine corrections, so their totals differed from the venues'.
 
 The seed gives each venue account three feeds, and then grows from three routers to six. After some restarts, router 5 was the only replica of shard 0 that had any feed, and the shard was then moved off it.
 
 Two rules undid each other. `HeldShard` has a leader hand over when the next step takes its replica. `VenueReach` has a leader with no contact hand over at once, and it chose router 5.
 The lead came back about 450 times, too quickly for the step to commit.
 
-`CrashInAMoveTest` has a marked test, in which both followers are cut off from the venue. It sees 96 elections in 10 s.
+With both followers cut off from the venue, `CrashInAMoveTest` saw 96 elections in 10 s.
 
-The likely fix, which we have not tried, is for the leaver to keep the lead while no other replica can trade, and for the move to say that it waits for that.
-The seed's move would still wait. `SetupGenerator` means to give each router a feed, but does not count those that are added later.
+| Option | Verdict |
+|---|---|
+| Never hand the lead to a leaver | Not built. The move would end, and could leave a shard that trades nowhere. |
+| The leaver keeps the lead while no other replica can trade | Our first idea, and too narrow. `VenueReach` also hands back for one venue among several. |
+| **The step waits while the leaver has better contact than every other ready replica** | Chosen. It is the comparison by which the lead would come back, so the two rules cannot disagree. |
+
+The leaver reports the stage `INDISPENSABLE`, whether it leads or follows. The move says what it waits for, and other shards take their steps meanwhile. To move it all the same, an operator stops the leaver.
+
+The seed's move still waited, and rightly, since the other routers had no feed. A real router refuses a file that needs more feeds than the account has, which the simulator does not check.
+So `SetupGenerator` no longer limits the feeds in a seed that may add routers.

@@ -72,8 +72,16 @@ final class Growth {
         this.cluster = cluster;
         this.story = story;
         // Not the world's, whose later draws would all change.
-        random = new SplittableRandom(seed ^ "growth".hashCode()).split();
+        random = drawsOf(seed);
         aim = new SplittableRandom(seed ^ "steps".hashCode()).split();
+    }
+
+    static boolean isDrawnBy(long seed) {
+        return drawsOf(seed).nextDouble() < SHARE_OF_SEEDS;
+    }
+
+    private static RandomGenerator drawsOf(long seed) {
+        return new SplittableRandom(seed ^ "growth".hashCode()).split();
     }
 
     /** Call it when the traffic starts. */

@@ -8,11 +8,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.venuefix.FixAdapter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A minority of the routers is down, or some are cut off from the venues, while replicas move. */
 class CrashInAMoveTest {
@@ -53,7 +53,6 @@ class CrashInAMoveTest {
     }
 
     @Test
-    @ExpectedToFail(value = "journal/bugs/lead-bounces-in-a-move.md", withExceptions = AssertionError.class)
     void theLeadComesToRestIfOnlyTheLeaverReachesTheVenues() {
         routers = Routers.spread(1, 1, 4);
         Routers.Node leaver = routers.leader();
@@ -69,6 +68,32 @@ class CrashInAMoveTest {
         assertThat(routers.others(leaver).get(0).status().term() - term)
                 .as("elections")
                 .isLessThan(10);
+        assertTheMoveWaitsUntilAnotherReachesThem(leaver);
+    }
+
+    @Test
+    void aLeaverKeepsTheLeadIfOnlyItReachesOneOfTheVenues() {
+        routers = Routers.withBirch(1, 1, 4, router -> new FixAdapter());
+        Routers.Node leaver = routers.leader();
+        routers.others(leaver).forEach(node -> routers.world.partition(node.machine, routers.world.machine("birch")));
+        routers.runFor(1_000);
+        long term = leaver.status().term();
+
+        change(now -> PlacementPlanner.move(now, 0, leaver.id, 3));
+        routers.runFor(10_000);
+
+        assertThat(routers.others(leaver).get(0).status().term()).isEqualTo(term);
+        assertTheMoveWaitsUntilAnotherReachesThem(leaver);
+    }
+
+    private void assertTheMoveWaitsUntilAnotherReachesThem(Routers.Node leaver) {
+        assertThat(routers.result(leaver.router.placementKeeper().progress()).waitingFor())
+                .containsExactly("another replica to reach the venues as well as router " + leaver.id + " does");
+        assertThat(routers.trade("meanwhile", 1).filled()).isEqualTo(1_00);
+
+        routers.world.healAll();
+        routers.await(() -> !placement().isMoving());
+        assertThat(placement().replicasOf(0)).doesNotContain(leaver.id);
     }
 
     private void change(UnaryOperator<Placement> command) {

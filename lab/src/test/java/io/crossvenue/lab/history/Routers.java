@@ -128,8 +128,12 @@ final class Routers {
     }
 
     static Routers withBirch(long seed, int shards, IntFunction<VenueAdapter> adapters) {
+        return withBirch(seed, shards, 3, adapters);
+    }
+
+    static Routers withBirch(long seed, int shards, int count, IntFunction<VenueAdapter> adapters) {
         Routers routers =
-                trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, 3, adapters, "alder", "birch");
+                trading(seed, Finality.ORDERED, ArchiveOptions.DEFAULT, shards, count, adapters, "alder", "birch");
         routers.venueContracts = 100;
         routers.birch =
                 routers.openVenue("birch", routers.world.machine("birch").start(), VenueSettings.Finality.ORDERED);

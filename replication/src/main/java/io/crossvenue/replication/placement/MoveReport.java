@@ -11,7 +11,7 @@ import java.util.List;
  * @param percent how much of the archive it has copied
  */
 public record MoveReport(int shard, long epoch, Stage stage, int percent) {
-    /** A router that holds a replica is in one of the first three stages, and one that expects it in the others. */
+    /** A router that expects a replica is copying, has copied or needs a restart. One that holds it is in another stage. */
     public enum Stage {
         NOT_READY,
         FOLLOWING,
@@ -19,7 +19,13 @@ public record MoveReport(int shard, long epoch, Stage stage, int percent) {
         COPYING,
         COPIED,
         /** It held the shard earlier, and what is left of that is set aside only at a start. */
-        NEEDS_A_RESTART
+        NEEDS_A_RESTART,
+        /** It votes, and no other replica could lead as well, so the lead would come straight back to it. */
+        INDISPENSABLE;
+
+        boolean votes() {
+            return this == FOLLOWING || this == LEADING || this == INDISPENSABLE;
+        }
     }
 
     static final int BYTES = 2 * Integer.BYTES + Long.BYTES + 1;

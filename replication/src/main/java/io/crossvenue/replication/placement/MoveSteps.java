@@ -95,7 +95,12 @@ record MoveSteps(Placement placement, Reports reports) {
                     .filter(now.goal()::contains)
                     .toList();
         }
-        return late.isEmpty() ? Optional.empty() : Optional.of("routers " + late + " to be ready");
+        if (!late.isEmpty()) {
+            return Optional.of("routers " + late + " to be ready");
+        }
+        return stage(shard, leaver(shard)) == Stage.INDISPENSABLE
+                ? Optional.of("another replica to reach the venues as well as router " + leaver(shard) + " does")
+                : Optional.empty();
     }
 
     /** A restart would then leave that shard no replica to spare. A newcomer that is down is not waited for. */
@@ -107,9 +112,7 @@ record MoveSteps(Placement placement, Reports reports) {
     }
 
     private List<Integer> notVoting(int shard, List<Integer> routers) {
-        return routers.stream()
-                .filter(router -> stage(shard, router) != Stage.FOLLOWING && stage(shard, router) != Stage.LEADING)
-                .toList();
+        return routers.stream().filter(router -> !stage(shard, router).votes()).toList();
     }
 
     private Stage stage(int shard, int router) {

@@ -6,6 +6,7 @@
  * while a majority of its replicas stays and is ready, and the one that leaves first hands over if it leads. A newcomer
  * inherits the leaver's log and vote. When three replicas become five, it takes the newest log of two of the three.
  * Failing that, it recovers like a replaced machine. A restart of any router loses none of this.
+ * The step waits while the leaver has better contact with the venues than every other replica.
  * {@code journal/placement.md} and {@code journal/bugs/a11-crash-during-a-move.md} have the arguments.
  *
  * <p>A placement lists all its versions. If two lists show that each history went on after the other began, and they

@@ -105,9 +105,17 @@ final class HeldShard {
         if (shard == null || shard.replica().epoch() != now.epoch()) {
             return new MoveReport(number, now.epoch(), Stage.NOT_READY, 0);
         }
-        ReplicaStatus status = shard.replica().status();
-        Stage stage = !status.ready() ? Stage.NOT_READY : status.leader() == self ? Stage.LEADING : Stage.FOLLOWING;
-        return new MoveReport(number, now.epoch(), stage, 100);
+        return new MoveReport(number, now.epoch(), stageOf(shard), 100);
+    }
+
+    private Stage stageOf(Shard held) {
+        ReplicaStatus status = held.replica().status();
+        if (!status.ready()) {
+            return Stage.NOT_READY;
+        } else if (held.hasTheBestContact()) {
+            return Stage.INDISPENSABLE;
+        }
+        return status.leader() == self ? Stage.LEADING : Stage.FOLLOWING;
     }
 
     private void handOver() {

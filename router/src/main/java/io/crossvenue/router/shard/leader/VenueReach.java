@@ -90,6 +90,11 @@ public final class VenueReach {
         return (router == membership.self() ? own : others.getOrDefault(router, VenueContact.NONE)).fitness();
     }
 
+    /** Whether other replicas are caught up, and each of those has worse contact than this one. */
+    public boolean outdoesAllOthers() {
+        return !ready.isEmpty() && ready.stream().allMatch(router -> fitnessOf(router) < own.fitness());
+    }
+
     private void check() {
         loop.schedule(CHECK_NS, this::check);
         List<String> venues = new ArrayList<>();

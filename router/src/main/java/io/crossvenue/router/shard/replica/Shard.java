@@ -166,6 +166,11 @@ public final class Shard implements StateMachine {
         return reach.own();
     }
 
+    /** Whether every other replica that could lead would hand over to this one. */
+    public boolean hasTheBestContact() {
+        return reach.outdoesAllOthers();
+    }
+
     /** The router has heard of a newer desk. */
     public void deskHeard(Desk desk) {
         newestDesk = desk;
