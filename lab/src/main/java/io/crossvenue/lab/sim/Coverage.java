@@ -38,6 +38,7 @@ public final class Coverage {
             Vouch.Happening.class,
             ShortRetention.Happening.class,
             ScarceSessions.Happening.class,
+            RescueKill.Happening.class,
             TraderHabits.Whim.class,
             Storage.PowerCut.class);
 

@@ -134,7 +134,9 @@ public final class Simulation {
         } else if (quiesced && restore.hasBackups()) {
             restore.perhapsRestore(found);
         } else if (quiesced && setup.varied()) {
-            new ScarceSessions(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found);
+            if (!new ScarceSessions(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found)) {
+                new RescueKill(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found);
+            }
         }
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
         return new SimResult(report, story, world.countsByEvent(), world.fingerprint());
