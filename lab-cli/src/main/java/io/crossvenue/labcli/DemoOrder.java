@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.crossvenue.lab.audit.Audit;
+import io.crossvenue.lab.client.ClientRecord;
 import io.crossvenue.lab.cluster.ClusterInfo;
 import io.crossvenue.lab.cluster.LocalCluster;
 import io.crossvenue.lab.scenario.Scenario;
@@ -51,10 +52,14 @@ final class DemoOrder {
                 .max(Comparator.comparingInt(Tried::venues))
                 .orElseThrow()
                 .terms();
-        record("submit", terms.deepCopy().put("key", "demo").put("timed", false));
+        String key = ClientRecord.keyOf(
+                info.traders().get(0).name(),
+                terms.path("contract").asText(),
+                terms.path("clientOrderId").asText());
+        record("submit", terms.deepCopy().put("key", key).put("timed", false));
         JsonNode order = call("POST", "/v1/orders", terms);
         String path = "/v1/orders/" + order.path("orderId").asText();
-        record("ack", order.<ObjectNode>deepCopy().retain("orderId").put("key", "demo"));
+        record("ack", order.<ObjectNode>deepCopy().retain("orderId").put("key", key));
         for (int polls = 0; polls < POLLS_MAX && !order.path("status").asText().matches("filled|cancelled"); polls++) {
             LockSupport.parkNanos(POLL_NS);
             order = call("GET", path, null);

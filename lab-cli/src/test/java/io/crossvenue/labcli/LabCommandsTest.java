@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** {@code run}, {@code audit} and {@code up}, on real processes. */
+/** {@code demo}, {@code run}, {@code audit} and {@code up}, on real processes. */
 @Timeout(300)
 class LabCommandsTest {
     private static final ObjectMapper JSON = new ObjectMapper();
@@ -39,6 +39,21 @@ class LabCommandsTest {
             process.destroy();
             process.onExit().join();
         });
+    }
+
+    @Test
+    void theDemoSplitsItsOrderKillsTheLeaderAndPassesItsAudit() throws IOException {
+        Path out = folder.resolve("out");
+
+        assertThat(crossvenue("demo", "--out", out.toString()))
+                .as("%s", printed)
+                .isZero();
+
+        assertThat(printed.toString()).contains("splitting saved");
+        JsonNode report = JSON.readTree(out.resolve("report.json").toFile());
+        assertThat(report.path("violations")).isEmpty();
+        assertThat(report.path("elections").asInt()).isPositive();
+        assertThat(processesIn(out)).isEmpty();
     }
 
     @Test

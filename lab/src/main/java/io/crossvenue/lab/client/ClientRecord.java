@@ -175,7 +175,12 @@ public final class ClientRecord {
     }
 
     private ClientRecord key(PlannedOrder order) {
-        return text("key", Scenario.traderName(order.trader()) + "/" + order.contract() + "/" + order.clientOrderId());
+        return text("key", keyOf(Scenario.traderName(order.trader()), order.contract(), order.clientOrderId()));
+    }
+
+    /** What names an order in the record. The audit reads the trader from it. */
+    public static String keyOf(String trader, String contract, String clientOrderId) {
+        return trader + "/" + contract + "/" + clientOrderId;
     }
 
     private ClientRecord word(String name, Enum<?> value) {
