@@ -214,10 +214,12 @@ class ConnectionRoomTest {
             assertThat(next).isNotNegative();
             head.append((char) next);
         }
-        if (head.indexOf("content-length") >= 0) {
+        int status = Integer.parseInt(head.substring(9, 12));
+        if (status != 101) {
+            assertThat(head).contains("content-length: ");
             socket.getInputStream()
                     .readNBytes(Integer.parseInt(head.toString().replaceAll("(?s).*content-length: (\\d+).*", "$1")));
         }
-        return Integer.parseInt(head.substring(9, 12));
+        return status;
     }
 }

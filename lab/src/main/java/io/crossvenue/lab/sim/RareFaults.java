@@ -133,7 +133,7 @@ final class RareFaults {
                 old.tamper(Storage::erase);
                 cluster.displacements.add(new Displacement(router, old, cluster.routers));
             }
-            Runnable gone = erased ? router.contest() : router::oldMachineGone;
+            Runnable gone = erased ? router.contest() : () -> router.oldMachineGone(old, cluster.routers);
             world.schedule(backInNs, () -> visit(Upheaval.OLD_MACHINE_BACK, old, gone));
         }
     }

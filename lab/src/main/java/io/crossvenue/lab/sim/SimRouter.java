@@ -14,6 +14,7 @@ import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.VirtualHost;
 import io.crossvenue.virtual.World;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -227,9 +228,18 @@ final class SimRouter {
         return losses;
     }
 
-    /** Its old machine has stopped. If that had kept the number until now, this is when the router's data is lost. */
-    void oldMachineGone() {
-        if (!hasIdentity()) {
+    /**
+     * Its old machine has stopped. If that had kept the number until now, this is when the router's data is lost. It can keep
+     * the number only by a link to a peer that has not admitted this machine.
+     */
+    void oldMachineGone(SimRouter old, List<SimRouter> routers) {
+        int number = routers.indexOf(this);
+        boolean keptOut = routers.stream()
+                .anyMatch(peer -> peer != this
+                        && peer.running() != null
+                        && peer.machine.linkedTo(old.machine)
+                        && !peer.hasAdmitted(number, machine));
+        if (keptOut && !hasIdentity()) {
             losses++;
         }
     }

@@ -9,11 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Router 0 gets a new machine, and its old one runs for a while. Once that has stopped, router 2 loses power. */
+/** Router 0 gets a new machine, and its old one runs for a while. */
 class FaultRecordTest {
     private final World world = new World(1);
     private final Scenario scenario = Runs.campaign();
@@ -41,7 +42,7 @@ class FaultRecordTest {
         watchFor(2_000);
 
         old.kill();
-        router.oldMachineGone();
+        router.oldMachineGone(old, cluster.routers);
         watchFor(millisToPowerCut);
         cluster.routers.get(2).powerOff();
         watchFor(100);
@@ -50,6 +51,25 @@ class FaultRecordTest {
         faults.writeTo(file);
         String untilTheEnd = world.wallMicros() + ",\"event\":\"noMajority\"";
         assertThat(Files.readString(file).contains(untilTheEnd)).isEqualTo(lost);
+    }
+
+    @Test
+    void theStopOfAnOldMachineThatReachedNoPeerExcusesNothing(@TempDir Path folder) throws IOException {
+        watchFor(5_000);
+        SimRouter router = cluster.routers.get(0);
+        router.kill();
+        SimRouter old = cluster.replaceMachine(router);
+        cluster.routers.forEach(peer -> world.partition(old.machine(), peer.machine()));
+        old.start();
+        watchFor(2_000);
+        faults.writeTo(folder.resolve("before"));
+
+        old.kill();
+        router.oldMachineGone(old, cluster.routers);
+        watchFor(100);
+
+        faults.writeTo(folder.resolve("after"));
+        assertThat(folder.resolve("after")).hasSameTextualContentAs(folder.resolve("before"));
     }
 
     private void watchFor(int millis) {
