@@ -63,3 +63,11 @@ The argument is that of the witness in memory, with the operator's promise in pl
 - It replaces the witness in memory. With both, a router that ran for a while without the setting would leave a lasting witness that is behind its life. As it is, changing the setting costs one recovery, which ends that life.
 
 On 14 cores of their own, at 50 orders a second beside 1,000 resting ones, the first order was taken 1.7 s after a start with a venue away, and 1.4 s after one with a router dead. That was one run, with a clean audit. On two crowded cores it took 9.8 and 7.6 s.
+
+## The planned stop, timed
+These are one run each on 12 cores, at 50 orders a second beside 1,000 resting ones. One router was away, and another got SIGTERM and lost its witness.
+
+| The stop | First order after the start | Sampled resting orders still open |
+|---|--:|--:|
+| With `crossvenue-rebooting` | 1.8 s | 882 of 933. The load fills and cancels some all the time, and we did not trace the 51. |
+| With no sign of a reboot | None in 45 s, until a vouch | 0 of 911 |

@@ -69,3 +69,7 @@ and only if it stood still for the order's whole life, which is rare in a moving
 **Fresh seeds.** Of 12000001 to 12003500, run in parts from `28b3c047` to `1ffdb617`, 3,499 passed. The other is [a restart during a move](bugs/restart-during-a-move-loses-a-bequest.md).
 With the first three draws forced on seeds 2001 to 2200, one order filled 14 of 132 beside a better price. Its pause for a phantom offer lapsed while its next child was out on another slow venue, so it went back to the phantom.
 That was fixed in `1aa2ce35`. At `fde66423`, seeds 2041 to 2200 all pass with those draws forced, that one included.
+
+## A kill with the rescue key
+`RescueKill` cuts the power of all routers after trading, and leaves only one shard's routers up. One kill in the rescuer's name must end that shard's children, and still be on when the others return.
+Seeds 1 to 120 passed, and seven of them made the kill while no key could be confirmed. The simulator has no HTTP port, so it does not check the key's file or a revoked key.
