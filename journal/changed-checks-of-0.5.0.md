@@ -300,7 +300,19 @@ A model-run reviewer who wrote none of these judged them by reading. It planted 
 | `OlderOrdersFirstTest` (920a7ec1) | Stricter. The restored case has the original's steps and assertion. |
 | `ConnectionRoomTest`, `SpareConnectionsTest` (4e0d92e9) | The limits and statuses are the same, and four cases are new. **Slightly looser than needed:** a helper now lets any answer lack `content-length`, where only a 101 needs that. |
 
-Neither looseness is mended.
+Both were tightened in 291ffa6e. The old machine's stop counts only if it had a link to a running peer that had not admitted the new one, and only a 101 may lack `content-length`. Nobody else has checked these mends.
+
+### Two seeds, and the promise checker
+Another model-run reviewer judged these by reading. The changed checker was not kept, so its verdicts rest on [its description](promise-check-of-0.5.0.md#the-method) and on 0.4.0's checker.
+
+| Check | Verdict |
+|---|---|
+| `SubtractedTwiceTest` in place of seeds 62001043 and 62002573 (b1cd3a06) | As strict for both bugs. Each case requires one child, at the better venue, and has a passing twin that differs only in the cause. The seeds' other orders are no longer audited. |
+| P59 expects `"none"` | As strict. It is the changelog's new form of 0. |
+| A 410 with no `enterBy` must be `dismissed` | Different by design. As described, it does not also require a flood. |
+| P38 reads `correctionsBefore` | Right. It mends [a known false alarm](fault-checks.md#two-false-alarms-of-the-testers-checker). |
+| A restore takes its routers from the placement | Stricter, since a slow router no longer escapes it. |
+| Decimal sizes, and 48 contracts | A larger workload. Confirming the opposite listings first leaves an unconfirmed one untested. |
 
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.

@@ -40,7 +40,7 @@ The `new-` plans have three shards, two venues with fractions and two with a bal
 
 To show that the new checks can fail, a record was falsified in 44 ways, at least one for each promise. Five were missed at first. Two of those showed that the bot never repeated or undid an adjustment, and three had spoiled lines that their check does not judge. After those repairs, each of the 44 has been noticed.
 
-The older checks changed as follows. Nobody else has reviewed these changes.
+The older checks changed as follows. A reviewer has [judged them from this description](changed-checks-of-0.5.0.md#two-seeds-and-the-promise-checker).
 
 - P59 expects `"none"` for a limit that is not set, as the changelog says.
 - A 410 for an order with no `enterBy` must have the code `dismissed`. The check used to assume an `enterBy`.
