@@ -125,6 +125,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Applying each command fewer times](applying-once.md)
 - [The collector, and allocation](collector-and-allocation.md)
 - [Compiling, and the class archive](compiling.md)
+- [A cold start on few cores](cold-on-few-cores.md)
 - [What the fixes since 0.3.0 cost](cost-of-correctness.md)
 - [Laying data out for the collector](data-layout.md)
 - [Dismissing repeats](dismissing-repeats.md)

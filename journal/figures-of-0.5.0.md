@@ -83,7 +83,7 @@ Times are in ms. A refused order counts as lasting until the run's end, and refu
 ## What is not explained
 
 - `674533ba` refused thousands of orders in one `desk-peak`, one `failover` and two runs of `standing-book`, all in disturbed turns. Each was slowest in its first ten timed seconds, which suggests a cold start that was short of CPU.
-  0.4.0 refused none on `desk-peak`, even in a turn that waited 2,015 s. So this may be a regression. Giving both versions the same few cores would tell.
+  0.4.0 refused none on `desk-peak`, even in a turn that waited 2,015 s. [On the same few cores](cold-on-few-cores.md), the new code is worse too.
 - Sharing the machine saved time, but may have added to the disturbance, and the medians of those runs say little.
 - The quiet `big-night` of `674533ba` had two elections for one kill.
 - The first run of `1246236c` took 114 s from start to audit, and the others about 90.

@@ -30,3 +30,4 @@
 | `outage` recovers no slower | Missed. It takes [12 to 14 s, against 9 to 11](power-cut.md). | The compiler's options, and a new rule for jams |
 
 The first things to cut are what 0.4.0 did not have. In the last profile, positions were 15% of the shards' threads, and the audit trail took 0.15 cores on each router.
+A later count by thread found [more in the archive's writers](cold-on-few-cores.md#why-the-options-were-not-put-back): 0.7 to 1.4 cores over three routers at 9,000 a second, against 0.3.

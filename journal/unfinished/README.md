@@ -5,6 +5,5 @@ These patches are not applied, and may need rebasing.
 - **Scarce sessions.** Any child that needs its venue earns its shard a turn. On `99516011` it passed `FewSessionsTest` with both marks removed, and campaign seeds 1 to 120. It is unproven on real processes, and its new draw is unreviewed.
 - **Storms of moves.** In `ten-desks`, nearly every move gives up a line that had not failed, and the door closes newcomers whose submit is waiting. The patch is a start on both.
 - **Small children.** This is a start on the order that needs over 32 children where a fee rounds down.
-- **Slow hosts.** On six cores, a cold `desk-peak` refused 93 to 758 orders where 0.4.0 refused none. With 0.4.0's compiler options it refused none either. Their cost on `order-path` is not settled.
 
 Campaign seeds 71000001 to 71003000 ran on `99516011`, and 2,993 passed. A kill missed a child at a venue with too few sessions in 71000840, 71000895, 71001387, 71001655 and 71002406. Orders stayed paused in 71000115 and 71001930, which are not traced.
