@@ -7,8 +7,10 @@ import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Level;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Saving;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -24,6 +26,19 @@ public final class ExecutionTally {
     private final ExecutionQuery query;
     private final Map<String, ExecutionFigures> rows = new HashMap<>();
     private final ExecutionFigures total = new ExecutionFigures();
+
+    /** An order with what follows from its market on arrival, which is slow to decode. */
+    private record Priced(
+            Order order, Saving saving, @Nullable Level best) {
+        Priced(Order order) {
+            this(
+                    order,
+                    order.saving(),
+                    order.arrival().seen().isEmpty()
+                            ? null
+                            : order.arrival().seen().get(0));
+        }
+    }
 
     public ExecutionTally(ExecutionQuery query) {
         this.query = query;
@@ -42,17 +57,23 @@ public final class ExecutionTally {
     /** Show it an open order once, and a final one in each of its versions. It takes out the version that a corrected one replaces. */
     public void add(Order order, LongFunction<@Nullable Order> byVersion) {
         if (query.covers(order.createdAtMicros())) {
-            count(order, 1);
+            count(new Priced(order), 1);
             Order replaced = order.supersedes() == 0 ? null : byVersion.apply(order.supersedes());
             if (replaced != null) {
-                count(replaced, -1);
+                count(new Priced(replaced), -1);
             }
         }
     }
 
+    /** Adds an order that replaces no other to tallies that all cover it. */
+    public static void addToEach(Collection<ExecutionTally> tallies, Order order) {
+        Priced priced = new Priced(order);
+        tallies.forEach(tally -> tally.count(priced, 1));
+    }
+
     /** Takes out an order that some packed sums count, although the query does not cover it. */
     public void takeOut(Order order) {
-        count(order, -1);
+        count(new Priced(order), -1);
     }
 
     /** Adds what another tally has {@link #packed}. */
@@ -72,12 +93,12 @@ public final class ExecutionTally {
         return out.toBytes();
     }
 
-    private void count(Order order, int times) {
-        Saving saving = order.saving();
-        countWhole(total, order, saving, times);
+    private void count(Priced priced, int times) {
+        Order order = priced.order;
+        countWhole(total, priced, times);
         switch (query.by()) {
-            case TRADER -> countWhole(row(order.key().trader()), order, saving, times);
-            case CONTRACT -> countWhole(row(order.key().contract()), order, saving, times);
+            case TRADER -> countWhole(row(order.key().trader()), priced, times);
+            case CONTRACT -> countWhole(row(order.key().contract()), priced, times);
             case VENUE -> {
                 Set<String> used = new HashSet<>();
                 for (Child child : order.children()) {
@@ -88,15 +109,15 @@ public final class ExecutionTally {
                     }
                 }
                 used.forEach(venue -> countOrder(row(venue), order, times));
-                countParts(this::row, order, saving, times);
+                countParts(this::row, priced, times);
             }
         }
     }
 
-    private static void countWhole(ExecutionFigures row, Order order, Saving saving, int times) {
-        countOrder(row, order, times);
-        row.add(Measure.ASKED, times * order.terms().size());
-        countParts(venue -> row, order, saving, times);
+    private static void countWhole(ExecutionFigures row, Priced priced, int times) {
+        countOrder(row, priced.order, times);
+        row.add(Measure.ASKED, times * priced.order.terms().size());
+        countParts(venue -> row, priced, times);
     }
 
     private static void countOrder(ExecutionFigures row, Order order, int times) {
@@ -106,7 +127,9 @@ public final class ExecutionTally {
         }
     }
 
-    private static void countParts(Function<String, ExecutionFigures> ofVenue, Order order, Saving saving, int times) {
+    private static void countParts(Function<String, ExecutionFigures> ofVenue, Priced priced, int times) {
+        Order order = priced.order;
+        Saving saving = priced.saving;
         if (saving.size() > 0) {
             ExecutionFigures row = ofVenue.apply(order.arrival().bestVenue());
             row.add(Measure.COMPARED, times * saving.size());
@@ -117,7 +140,9 @@ public final class ExecutionTally {
                 countChild(ofVenue.apply(child.venue()), child, times);
             }
         }
-        order.netFills().forEach(fill -> countFill(ofVenue.apply(fill.venue()), order, fill, times));
+        for (Fill fill : order.netFills()) {
+            countFill(ofVenue.apply(fill.venue()), priced, fill, times);
+        }
     }
 
     private static void countChild(ExecutionFigures row, Child child, int times) {
@@ -137,14 +162,13 @@ public final class ExecutionTally {
         }
     }
 
-    private static void countFill(ExecutionFigures row, Order order, Fill fill, int times) {
+    private static void countFill(ExecutionFigures row, Priced priced, Fill fill, int times) {
+        Order order = priced.order;
         row.add(Measure.FILLED, times * fill.size());
         row.add(Measure.FEES_MICROS, times * fill.feeMicros());
         Child child = order.child(fill.childId());
-        if (child != null
-                && !child.intent().resting()
-                && !order.arrival().seen().isEmpty()) {
-            long atBestMicros = Sizes.totalMicros(order.arrival().seen().get(0).netMicros(), fill.size());
+        if (child != null && !child.intent().resting() && priced.best != null) {
+            long atBestMicros = Sizes.totalMicros(priced.best.netMicros(), fill.size());
             long dearerMicros = order.terms().side().cost(Sizes.valueMicros(fill.price(), fill.size()) - atBestMicros);
             row.add(Measure.TAKEN, times * fill.size());
             row.add(Measure.SLIPPAGE_MICROS, times * (dearerMicros + fill.feeMicros()));

@@ -3,6 +3,7 @@ package io.crossvenue.core.format;
 import java.util.AbstractSequentialList;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -38,6 +39,16 @@ final class PackedList<T> extends AbstractSequentialList<T> {
     @Override
     public ListIterator<T> listIterator(int from) {
         return new ByteReader(bytes).list(read).listIterator(from);
+    }
+
+    /** It reads no item beyond the one asked for. */
+    @Override
+    public T get(int index) {
+        ByteReader in = new ByteReader(bytes);
+        for (int before = Objects.checkIndex(index, in.count()); before > 0; before--) {
+            var unused = read.apply(in);
+        }
+        return read.apply(in);
     }
 
     @Override

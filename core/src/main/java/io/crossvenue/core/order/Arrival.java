@@ -1,6 +1,7 @@
 package io.crossvenue.core.order;
 
 import io.crossvenue.core.Hundredths;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -42,12 +43,24 @@ public record Arrival(
 
     /** Each usable venue's best free level, cheapest first. */
     public List<Level> bestOfEachVenue() {
-        Set<String> venues = new HashSet<>();
-        return seen.stream().takeWhile(level -> venues.add(level.venue())).toList();
+        List<Level> levels = new ArrayList<>(seen);
+        return levels.subList(0, venuesIn(levels));
     }
 
     /** What the best venue alone would have filled, best first. Its last level is left out, as the totals tell that. */
     public List<Level> levelsOfBestVenue() {
-        return seen.stream().skip(bestOfEachVenue().size()).toList();
+        List<Level> levels = new ArrayList<>(seen); // A stored order's levels are decoded again on each pass.
+        return levels.subList(venuesIn(levels), levels.size());
+    }
+
+    /** How many levels come before the first whose venue has been named. */
+    private static int venuesIn(List<Level> levels) {
+        Set<String> venues = new HashSet<>();
+        for (Level level : levels) {
+            if (!venues.add(level.venue())) {
+                break;
+            }
+        }
+        return venues.size();
     }
 }

@@ -16,6 +16,8 @@ import java.util.List;
  * @param micros net of fees; negative if the venue would have been cheaper
  */
 public record Saving(long size, long micros) {
+    private static final Comparator<Part> BEST_FIRST =
+            Comparator.comparingDouble(Part::surplusEach).reversed();
 
     /** Size at one price, and what it saves against the order's limit, net of fees. */
     public record Part(long size, long surplusMicros) {
@@ -24,6 +26,9 @@ public record Saving(long size, long micros) {
         }
 
         private long surplusOf(long some) {
+            if (some == size) {
+                return surplusMicros;
+            }
             return BigDecimal.valueOf(surplusMicros)
                     .multiply(BigDecimal.valueOf(some))
                     .divide(BigDecimal.valueOf(size), 0, RoundingMode.FLOOR)
@@ -33,10 +38,13 @@ public record Saving(long size, long micros) {
 
     /** The terms are those with which the order arrived. */
     public static Saving of(List<Part> traded, Arrival arrival, Terms terms) {
-        long size = Math.min(traded.stream().mapToLong(Part::size).sum(), arrival.bestSize());
-        List<Part> bestFirst = traded.stream()
-                .sorted(Comparator.comparingDouble(Part::surplusEach).reversed())
-                .toList();
+        long size = 0;
+        for (Part part : traded) {
+            size += part.size;
+        }
+        size = Math.min(size, arrival.bestSize());
+        List<Part> bestFirst = new ArrayList<>(traded);
+        bestFirst.sort(BEST_FIRST);
         return new Saving(size, surplusOfFirst(size, bestFirst) - surplusOfFirst(size, alone(arrival, terms)));
     }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Writes the execution report's sums for each {@link SummedRun}, some time after its orders. A report reads whichever orders have no
@@ -18,8 +19,9 @@ import java.util.Map;
 final class ExecutionSums {
     static final int RUN_ORDERS = 32_000;
 
-    /** The pause between steps keeps the summing to about 4% of a core. A busier shard catches up when it is quiet. */
-    static final long PAUSE_NS = 200_000_000;
+    private static final long PAUSE_MIN_NS = 200_000_000;
+    private static final long PAUSE_MAX_NS = 5_000_000_000L;
+    private static final int PAUSE_FOR_EACH_NS = 50;
 
     /** New orders wait for the writing thread for one such step at most. */
     private static final int STEP_ORDERS = 1_000;
@@ -39,8 +41,16 @@ final class ExecutionSums {
         this.tables = tables;
         this.series = series;
         byte[] through = tables.get(Table.GENERAL, Rows.SUMMED_THROUGH);
-        run = new SummedRun.Builder(through == null ? 0 : Rows.longAt(through));
+        begin(through == null ? 0 : Rows.longAt(through));
         step(removedThrough, RUN_ORDERS);
+    }
+
+    /**
+     * Keeps the summing to 2% of a core. A step's time includes its waits, so a router that is short of CPU sums less, and
+     * catches up when it is quiet.
+     */
+    static long pauseAfterNs(long stepNs) {
+        return Math.max(PAUSE_MIN_NS, Math.min(PAUSE_MAX_NS, PAUSE_FOR_EACH_NS * stepNs));
     }
 
     @SuppressWarnings("NonAtomicVolatileUpdate") // Only one thread writes.
@@ -89,28 +99,24 @@ final class ExecutionSums {
 
     private void begin(long after) {
         run = new SummedRun.Builder(after);
-        tallies.clear();
+        for (ExecutionQuery.By by : ExecutionQuery.By.values()) {
+            tallies.put(by, new ExecutionTally(ExecutionQuery.ofAll(by)));
+        }
         counted = false;
     }
 
     private void add(Order order) {
         run.add(order);
         if (SummedRun.sums(order)) {
-            for (ExecutionQuery.By by : ExecutionQuery.By.values()) {
-                tally(by).add(order, version -> null);
-            }
+            ExecutionTally.addToEach(tallies.values(), order);
         }
-    }
-
-    private ExecutionTally tally(ExecutionQuery.By by) {
-        return tallies.computeIfAbsent(by, each -> new ExecutionTally(ExecutionQuery.ofAll(each)));
     }
 
     /** It also deletes the runs whose orders have been removed. */
     private void write(long removedThrough) {
         List<Change> changes = new ArrayList<>();
         SummedRun.deleteThrough(tables, removedThrough, changes);
-        run.writeTo(changes, by -> tally(by).packed());
+        run.writeTo(changes, by -> Objects.requireNonNull(tallies.get(by)).packed());
         changes.add(new Change(Table.GENERAL, Rows.SUMMED_THROUGH, Rows.version(run.last())));
         tables.write(changes);
     }

@@ -78,6 +78,7 @@ public final class ShardArchive implements Archive {
     private int writes;
 
     private boolean summingPlanned;
+    private long summingStepNs;
     private long syncs;
     private boolean gathering;
     private boolean syncPlanned;
@@ -395,9 +396,13 @@ public final class ShardArchive implements Archive {
     private void planSumming() {
         if (!summingPlanned && workers.sumsAreBehind()) {
             summingPlanned = true;
-            loop.schedule(
-                    ExecutionSums.PAUSE_NS,
-                    () -> write(store -> store.sumMore(ExecutionSums.RUN_ORDERS), () -> summingPlanned = false));
+            loop.schedule(ExecutionSums.pauseAfterNs(summingStepNs), () -> {
+                long beganNs = loop.nowNs();
+                write(store -> store.sumMore(ExecutionSums.RUN_ORDERS), () -> {
+                    summingStepNs = loop.nowNs() - beganNs;
+                    summingPlanned = false;
+                });
+            });
         }
     }
 
