@@ -2,7 +2,6 @@
 
 These patches are not applied, and may need rebasing.
 
-- **Scarce sessions.** Any child that needs its venue earns its shard a turn. On `99516011` it passed `FewSessionsTest` with both marks removed, and campaign seeds 1 to 120. It is unproven on real processes, and its new draw is unreviewed.
 - **Storms of moves.** In `ten-desks`, nearly every move gives up a line that had not failed, and the door closes newcomers whose submit is waiting. The patch is a start on both.
 - **Small children.** This is a start on the order that needs over 32 children where a fee rounds down.
 

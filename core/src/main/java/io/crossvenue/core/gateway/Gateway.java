@@ -262,6 +262,16 @@ public final class Gateway {
         return poller.watched();
     }
 
+    /** Whether a child is in flight, in doubt, expiring or to be cancelled. An {@link #absent} one has had its answer. */
+    public boolean owesAnswer() {
+        return poller.owesAnswer();
+    }
+
+    /** Strays count too. */
+    public boolean mayHaveChildren() {
+        return poller.watched() > 0 || poller.sideInquiries.any();
+    }
+
     /** In this term. */
     public long childrenSent() {
         return poller.childrenWritten();

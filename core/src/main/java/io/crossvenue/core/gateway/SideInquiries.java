@@ -22,6 +22,10 @@ final class SideInquiries {
         this.poller = poller;
     }
 
+    boolean any() {
+        return !byChild.isEmpty();
+    }
+
     void connected() {
         byChild.values().stream().flatMap(List::stream).toList().forEach(SideInquiry::connected);
     }

@@ -120,6 +120,10 @@ final class StatusPoller {
         return watches.size();
     }
 
+    boolean owesAnswer() {
+        return active.anyMatch(watch -> !watch.absent);
+    }
+
     long childrenWritten() {
         return childrenWritten;
     }

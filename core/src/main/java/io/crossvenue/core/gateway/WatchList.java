@@ -2,6 +2,7 @@ package io.crossvenue.core.gateway;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Watches in the order that they were added. Each is on one list at most, and a whole list moves in one step. */
@@ -40,6 +41,15 @@ final class WatchList {
     @Nullable
     ChildWatch first() {
         return ends.after instanceof ChildWatch watch ? watch : null;
+    }
+
+    boolean anyMatch(Predicate<ChildWatch> test) {
+        for (Link at = ends.after; at instanceof ChildWatch watch; at = at.after) {
+            if (test.test(watch)) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** The first ones, up to that many. */

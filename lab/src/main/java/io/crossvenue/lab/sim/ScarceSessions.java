@@ -26,6 +26,9 @@ final class ScarceSessions {
 
     private static final double SHARE_OF_SEEDS = 0.15;
 
+    /** The other shards then go on trading at the venue, as they do when a trader cancels. */
+    private static final double SHARE_THAT_KILL_A_TRADER = 0.1;
+
     private final World world;
     private final Loop desk;
     private final SimCluster cluster;
@@ -47,20 +50,22 @@ final class ScarceSessions {
     /** Call it with the cluster at rest. Returns whether it struck. */
     boolean perhapsStrike(Violations violations) {
         int shards = cluster.membership().shards();
-        boolean drawn = shards > 1 && random.nextDouble() < SHARE_OF_SEEDS;
+        double draw = random.nextDouble();
+        boolean drawn = shards > 1 && draw < SHARE_OF_SEEDS + SHARE_THAT_KILL_A_TRADER;
         if (drawn) {
-            strike(shards, violations);
+            strike(shards, draw >= SHARE_OF_SEEDS, violations);
         }
         return drawn;
     }
 
-    private void strike(int shards, Violations violations) {
+    private void strike(int shards, boolean killsTrader, Violations violations) {
         String venue =
                 scenario.venueNames().get(random.nextInt(scenario.venues().size()));
         int sessions = random.nextInt(1, shards);
         boolean powerCut = random.nextBoolean();
         Happening kind = powerCut ? Happening.POWER_CUT_WITH_TOO_FEW_SESSIONS : Happening.TOO_FEW_SESSIONS;
         String shortage = sessions + " of " + shards + " sessions at " + venue;
+        long othersChildren = killsTrader ? cluster.venues.restingAt(venue) : 0;
         after.restOn(venue, "scarce-before", contract -> true);
         if (cluster.venues.restingAt(venue) > 0) {
             world.count(kind);
@@ -77,8 +82,9 @@ final class ScarceSessions {
             return;
         }
         after.restOn(venue, "scarce-after", contract -> true);
-        insistOn(random.nextBoolean() ? Kill.DESK : new Kill(Kill.Scope.VENUE, venue));
-        if (!after.eventually(() -> cluster.venues.restingAt(venue) == 0)) {
+        Kill wide = random.nextBoolean() ? Kill.DESK : new Kill(Kill.Scope.VENUE, venue);
+        insistOn(killsTrader ? new Kill(Kill.Scope.TRADER, Scenario.traderName(0)) : wide);
+        if (!after.eventually(() -> cluster.venues.restingAt(venue) <= othersChildren)) {
             violations.add("kill-switch-ignored", "a child still rests, with " + shortage);
         }
     }

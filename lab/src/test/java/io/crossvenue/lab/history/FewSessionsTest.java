@@ -7,6 +7,10 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.venue.runtime.VenueBranch;
@@ -18,7 +22,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Four shards at a venue that gives the account three sessions, which the desk has not been told. */
 class FewSessionsTest {
@@ -53,11 +57,11 @@ class FewSessionsTest {
         assertThat(routers.liveAtVenue()).isZero();
     }
 
-    @Test
-    @ExpectedToFail(value = "journal/bugs/cancels-wait-for-a-session.md", withExceptions = AssertionError.class)
-    void aCancelReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade() {
+    @ParameterizedTest
+    @ValueSource(ints = {3, 2, 1})
+    void aCancelReachesTheChildrenOfAShardWhoseSessionWentToOnesThatTrade(int sessions) {
         Routers routers = withSessions(4, 1, 4);
-        List<OrderKey> taken = restAndLoseSessions(routers, 3, "");
+        List<OrderKey> taken = restAndLoseSessions(routers, sessions, "");
 
         taken.forEach(key -> routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key))));
         routers.runFor(60_000);
@@ -65,8 +69,47 @@ class FewSessionsTest {
         assertThat(routers.liveAtVenue()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"none, 3", "none, 1", "exact, 3"})
+    void theOrdersOfAShardThatIsLeftOutExpire(String venueExpiry, int sessions) {
+        Routers routers = withVenue(Map.of("finality", "ordered", "expiry", venueExpiry), 1, 4);
+        Terms expiring = new Terms(
+                Side.BUY, Outcome.YES, 100_00, 4_000, TimeInForce.GTD, routers.world.wallMicros() + 20_000_000);
+        List<OrderKey> taken = restOnEveryContract(routers, "expiring", expiring);
+        restAndLoseSessions(routers, sessions, "");
+
+        routers.runFor(40_000);
+
+        assertThat(taken).hasSize(routers.venueContracts).allMatch(key -> hasEnded(routers, key));
+    }
+
     @Test
-    @ExpectedToFail(value = "journal/bugs/cancels-wait-for-a-session.md", withExceptions = AssertionError.class)
+    void aChangedPasswordCostsOnlyOneLenderItsSession() {
+        Routers routers = withSessions(4, 1, 4);
+        List<OrderKey> taken = restAndLoseSessions(routers, 3, "");
+        routers.play(new VenueEvent.SetSettings(SettingsChange.ofPassword("new"), null));
+
+        for (OrderKey key : taken) {
+            routers.ask(front -> front.cancel(Routers.ANN, new OrderRef.ByKey(key)));
+            routers.runFor(1_000);
+        }
+
+        assertThat(shardsLoggedOn(routers)).hasSize(2);
+    }
+
+    @Test
+    void shardsThatTradeKeepTheirSessionsWhileTheOthersChildrenOnlyRest() {
+        Routers routers = withSessions(4, 1, 4);
+        restAndLoseSessions(routers, 3, "");
+        List<Integer> trading = shardsLoggedOn(routers);
+
+        for (int second = 0; second < 30; second++) {
+            routers.runFor(1_000);
+            assertThat(shardsLoggedOn(routers)).hasSize(3).isEqualTo(trading);
+        }
+    }
+
+    @Test
     void everyKillOfATermReachesAShardThatIsLeftOut() {
         Routers routers = withSessions(4, 1, 4);
         for (int kill = 1; kill <= 3; kill++) {
@@ -101,10 +144,29 @@ class FewSessionsTest {
                         assertThat(alert.text()).contains("alder serves other shards", "3 of 3 order sessions"));
     }
 
+    private static boolean hasEnded(Routers routers, OrderKey key) {
+        return routers.ask(front -> front.order(Routers.ANN, new OrderRef.ByKey(key)))
+                .isFinal();
+    }
+
+    private static List<Integer> shardsLoggedOn(Routers routers) {
+        return IntStream.range(0, 4)
+                .filter(shard -> routers.ask(front -> front.health(shard))
+                        .venues()
+                        .get(0)
+                        .loggedOn())
+                .boxed()
+                .toList();
+    }
+
     private static Routers withSessions(int sessions, long seed, int shards) {
+        return withVenue(Map.of("finality", "ordered", "sessions", sessions), seed, shards);
+    }
+
+    private static Routers withVenue(Map<String, ?> settings, long seed, int shards) {
         Routers routers = Routers.sharded(seed, shards);
         routers.venueContracts = 40;
-        routers.restartVenueWith(Map.of("finality", "ordered", "sessions", sessions));
+        routers.restartVenueWith(settings);
         routers.runFor(5_000);
         routers.ask(front -> front.change(
                 "operator",
@@ -127,10 +189,14 @@ class FewSessionsTest {
 
     /** Returns the orders that were taken. A shard that has no session refuses its own. */
     private static List<OrderKey> restOnEveryContract(Routers routers, String label) {
+        return restOnEveryContract(routers, label, Routers.RESTING);
+    }
+
+    private static List<OrderKey> restOnEveryContract(Routers routers, String label, Terms terms) {
         List<OrderKey> taken = IntStream.range(0, routers.venueContracts)
                 .mapToObj(contract -> new OrderKey(Routers.ANN.name(), "C" + contract, label + " " + contract))
                 .filter(key -> routers.<Boolean>ask(
-                        front -> front.submit(key, Routers.RESTING).handle((order, refusal) -> refusal == null)))
+                        front -> front.submit(key, terms).handle((order, refusal) -> refusal == null)))
                 .toList();
         routers.runFor(1_000);
         return taken;

@@ -11,8 +11,8 @@ public sealed interface LimitMessage {
     /** A request, which is dated by the asker's clock. */
     record Wanted(int from, List<Integer> to, long askedNs, Map<String, Double> levels) implements LimitMessage {}
 
-    /** The venues at which the sender needs a session, and has none. It gets no answer. */
-    record ShutOut(List<Integer> to, Map<String, SessionTurns.SessionNeed> needs) implements LimitMessage {}
+    /** How the sender stands at each venue where a shard waits for a session. It gets no answer. */
+    record Sessions(int from, List<Integer> to, Map<String, SessionStanding> standings) implements LimitMessage {}
 
     /** The answer to a request, which is sent even if nothing could be spared. */
     record Spared(int from, List<Integer> to, long askedNs, Map<String, Double> messages) implements LimitMessage {}

@@ -59,7 +59,7 @@ public final class LimitSharing {
         gateways.add(gateway);
         if (gateways.size() == 1 && shards > 1) {
             exchange.join(shard, this);
-            time.after(SESSIONS_EVERY_NS, this::askForSessions);
+            time.after(SESSIONS_EVERY_NS, this::takeTurns);
             time.after(ASK_EVERY_NS, this::ask);
         }
     }
@@ -75,26 +75,26 @@ public final class LimitSharing {
                 reply.accept(spare(wanted));
             } else if (message instanceof LimitMessage.Spared spared) {
                 take(spared);
-            } else if (message instanceof LimitMessage.ShutOut shutOut) {
-                shutOut.needs()
-                        .forEach((venue, need) ->
-                                Optional.ofNullable(sessions.get(venue)).ifPresent(turns -> turns.heard(need)));
+            } else if (message instanceof LimitMessage.Sessions told) {
+                told.standings()
+                        .forEach((venue, standing) -> Optional.ofNullable(sessions.get(venue))
+                                .ifPresent(turns -> turns.heard(told.from(), standing)));
             }
         });
     }
 
-    private void askForSessions() {
-        time.after(SESSIONS_EVERY_NS, this::askForSessions);
-        Map<String, SessionTurns.SessionNeed> needs = new TreeMap<>();
-        sessions.forEach((venue, turns) -> needs.put(venue, turns.unmet()));
-        needs.values().removeIf(need -> need == SessionTurns.SessionNeed.NONE);
-        if (!needs.isEmpty()) {
-            exchange.ask(new LimitMessage.ShutOut(
+    private void takeTurns() {
+        time.after(SESSIONS_EVERY_NS, this::takeTurns);
+        Map<String, SessionStanding> standings = new TreeMap<>();
+        sessions.forEach((venue, turns) -> turns.tick().ifPresent(standing -> standings.put(venue, standing)));
+        if (!standings.isEmpty()) {
+            exchange.ask(new LimitMessage.Sessions(
+                    shard,
                     IntStream.range(0, shards)
                             .filter(other -> other != shard)
                             .boxed()
                             .toList(),
-                    needs));
+                    standings));
         }
     }
 

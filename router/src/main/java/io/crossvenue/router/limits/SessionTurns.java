@@ -1,100 +1,126 @@
 package io.crossvenue.router.limits;
 
+import static io.crossvenue.router.limits.SessionStanding.NOBODY;
+
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.Gateway;
+import io.crossvenue.router.limits.SessionStanding.Need;
 import io.crossvenue.router.venues.VenueSession;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 
 /**
- * Lets shards take turns at a venue that has too few sessions. After a power cut the desk stays shut until each shard has had
- * its list there, and a shard with children there cannot cancel them without a session. A shard that has traded there might not
- * get its session back, so it gives way only while a kill switch has stopped all trading at that venue.
+ * Lets shards take turns at a venue that has too few sessions. One shard at a time names the next in its {@link SessionQueue},
+ * and logs out a tick later. The shard that it named then dials, and the others hold back.
  */
 public final class SessionTurns {
-    /** Longer than a shard that is only slow takes to log on. */
-    private static final long PATIENCE_NS = 6_000 * Time.MILLIS;
-
-    /** A wait has ended once nobody has told of it for this long. */
-    private static final long QUIET_NS = 2_000 * Time.MILLIS;
-
-    /** The other shard may be refused for another reason. */
-    private static final int LOANS_MAX = 5;
-
-    /** For the same reason. A waiting shard asks four times a second. */
-    private static final int DEFERRALS_MAX = 240;
+    /** Short enough that a lender whose session is not taken has it back before its replicas look for a better leader. */
+    private static final long LOAN_NS = 1_500 * Time.MILLIS;
 
     private final Time time;
+    private final int shard;
     private final Gateway gateway;
     private final BooleanSupplier awaitsList;
     private final BooleanSupplier killed;
     private final VenueSession session;
-    private long waitedSinceNs;
-    private long heardNs;
-    private long lentNs;
-    private int loans;
-    private int deferrals;
-
-    /** Why a shard needs a session, from the least reason to the greatest. */
-    public enum SessionNeed {
-        NONE,
-        CHILDREN,
-        /** It has children there, and has just lent its session. */
-        RETURN,
-        LIST
-    }
+    private final SessionQueue queue;
+    private int borrower = NOBODY;
+    private long namedNs;
+    private boolean aboutToLeave;
+    private long lastWaitedNs;
 
     /** @param killed whether the desk's kill switch or this venue's is on */
     public SessionTurns(
-            Time time, Gateway gateway, BooleanSupplier awaitsList, BooleanSupplier killed, VenueSession session) {
+            Time time,
+            int shard,
+            Gateway gateway,
+            BooleanSupplier awaitsList,
+            BooleanSupplier killed,
+            VenueSession session) {
         this.time = time;
+        this.shard = shard;
         this.gateway = gateway;
         this.awaitsList = awaitsList;
         this.killed = killed;
         this.session = session;
-        heardNs = time.nowNs() - QUIET_NS;
+        queue = new SessionQueue(time);
+        lastWaitedNs = time.nowNs() - SessionQueue.HOLDS_NS;
     }
 
-    /** What to tell the other shards. */
-    SessionNeed unmet() {
-        return gateway.loggedOn() ? SessionNeed.NONE : need();
-    }
-
-    /** Another shard is without a session. */
-    void heard(SessionNeed theirs) {
-        long nowNs = time.nowNs();
-        if (nowNs - heardNs >= QUIET_NS || !gateway.loggedOn()) {
-            waitedSinceNs = nowNs;
+    /** Call it a few times a second. Returns what to tell the other shards, which is nothing while no shard waits. */
+    Optional<SessionStanding> tick() {
+        if (borrower == NOBODY) {
+            nameBorrower();
+        } else {
+            continueLoan();
         }
-        heardNs = nowNs;
-        SessionNeed own = need();
-        boolean idle = own == SessionNeed.NONE;
-        boolean trading = gateway.childrenSent() > 0 && !killed.getAsBoolean();
-        if (trading || own == SessionNeed.LIST || !(idle || theirs == SessionNeed.LIST)) {
+        if (!gateway.loggedOn() && need() != Need.NONE) {
+            lastWaitedNs = time.nowNs();
+        }
+        boolean ofInterest =
+                borrower != NOBODY || queue.anyWaits() || time.nowNs() - lastWaitedNs < SessionQueue.HOLDS_NS;
+        return ofInterest
+                ? Optional.of(new SessionStanding(need(), gateway.loggedOn(), gateway.loggedOnForNs(), borrower))
+                : Optional.empty();
+    }
+
+    void heard(int from, SessionStanding theirs) {
+        queue.heard(from, theirs);
+        if (gateway.loggedOn() || !theirs.lends()) {
             return;
         }
-        // Otherwise two shards that need it less could pass the session between them for ever. No order can go there
-        // now.
-        if (!gateway.loggedOn()
-                && (killed.getAsBoolean() ? idle : theirs == SessionNeed.LIST)
-                && deferrals < DEFERRALS_MAX) {
-            deferrals++;
+        if (theirs.lendsTo() != shard) {
             session.deferRedial();
-        }
-        if (theirs == SessionNeed.RETURN) {
-            session.lend();
-        } else if (loans < LOANS_MAX && nowNs - waitedSinceNs >= (idle ? 1 : 2) * PATIENCE_NS) {
-            loans++;
-            lentNs = nowNs;
-            session.lend();
+        } else if (!theirs.loggedOn()) {
+            session.redialSoon();
         }
     }
 
-    private SessionNeed need() {
-        if (awaitsList.getAsBoolean()) {
-            return SessionNeed.LIST;
-        } else if (gateway.watched() == 0) {
-            return SessionNeed.NONE;
+    private void nameBorrower() {
+        if (!gateway.loggedOn() || !queue.anyWaits()) {
+            return;
         }
-        return loans > 0 && time.nowNs() - lentNs < 3 * PATIENCE_NS ? SessionNeed.RETURN : SessionNeed.CHILDREN;
+        queue.sawSession(gateway.loggedOnForNs());
+        boolean hadItsTurn = gateway.loggedOnForNs() >= SessionQueue.PATIENCE_NS;
+        if (!hadItsTurn || queue.lenders().findAny().isPresent()) {
+            return;
+        }
+        borrower = switch (need()) {
+            case NONE -> queue.next(Need.CHILDREN);
+            // A lender that cannot return soon has cancels waiting too, and would draw the others out one by one.
+            case CHILDREN, ANSWER ->
+                queue.logonSinceLastLoan() && !queue.hasIdleSession() ? queue.next(Need.ANSWER) : NOBODY;
+            case LIST -> NOBODY;
+        };
+        if (borrower != NOBODY) {
+            queue.lentTo(borrower);
+            namedNs = time.nowNs();
+            aboutToLeave = true;
+        }
+    }
+
+    private void continueLoan() {
+        if (aboutToLeave) {
+            aboutToLeave = false;
+            if (queue.lenders().anyMatch(other -> other < shard)) {
+                borrower = NOBODY; // Two shards spoke at once, and the lower one lends.
+            } else {
+                session.lend();
+            }
+        } else if (queue.waits(borrower) && time.nowNs() - namedNs < LOAN_NS) {
+            session.deferRedial();
+        } else {
+            borrower = NOBODY;
+        }
+    }
+
+    private Need need() {
+        if (awaitsList.getAsBoolean()) {
+            return Need.LIST;
+        } else if (gateway.owesAnswer()) {
+            return Need.ANSWER;
+        }
+        boolean trading = gateway.loggedOn() && gateway.childrenSent() > 0 && !killed.getAsBoolean();
+        return trading || gateway.mayHaveChildren() ? Need.CHILDREN : Need.NONE;
     }
 }

@@ -14,7 +14,7 @@ public final class FailedLogons {
     /** Longer than a failover, or a venue's wait for an old leader's connection to time out. */
     private static final long JUDGED_AFTER_NS = 5_000 * Time.MILLIS;
 
-    static final long WAIT_NS = 4_000 * Time.MILLIS;
+    private static final long WAIT_NS = 4_000 * Time.MILLIS;
 
     /** By then, a lack of sessions has had its own alert. */
     private static final long TOLD_AFTER_NS = 10_000 * Time.MILLIS;

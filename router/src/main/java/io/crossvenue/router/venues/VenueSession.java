@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +37,8 @@ public final class VenueSession {
     private final SessionLosses losses;
     private final FailedLogons failures;
     private Logon current;
+    private Time.@Nullable Alarm redial;
+    private long endedNs;
     private long redialNs;
     private long awayUntilNs;
     private long afterBriefSessionNs;
@@ -77,9 +80,9 @@ public final class VenueSession {
         current.session.logOut(why);
     }
 
-    /** Keeps off the venue for long enough that another shard, which it has been turning away, can take the session. */
+    /** Logs out, so that another shard, which the venue has been turning away, can take the session. */
     public void lend() {
-        awayUntilNs = time.nowNs() + FailedLogons.WAIT_NS * 3 / 2;
+        deferRedial();
         if (current.live()) {
             LOG.warn(
                     "Leaving {} for a moment, so that another shard can log on",
@@ -89,7 +92,8 @@ public final class VenueSession {
             if (gateway.loggedOn()) {
                 gateway.disconnected();
             }
-            logOnAfter(0);
+            endedNs = time.nowNs();
+            logOnAfter(pace.redialLeast().toNanos());
         }
     }
 
@@ -99,8 +103,18 @@ public final class VenueSession {
         awayUntilNs = nowNs + Math.max(awayUntilNs - nowNs, DEFERRAL_NS);
     }
 
+    /** A session has come free for this shard, so the wait for the next logon is cut to the least that the venue allows. */
+    public void redialSoon() {
+        if (redial != null) {
+            redial.cancel();
+            awayUntilNs = endedNs + pace.redialLeast().toNanos();
+            logOnAfter(0);
+        }
+    }
+
     private void logOnAfter(long delayNs) {
-        time.after(delayNs, () -> {
+        redial = time.after(delayNs, () -> {
+            redial = null;
             long awayNs = awayUntilNs - time.nowNs();
             if (awayNs > 0) {
                 logOnAfter(awayNs);
@@ -201,6 +215,7 @@ public final class VenueSession {
                 return;
             }
             ended = true;
+            endedNs = time.nowNs();
             String venue = gateway.terms().name();
             long delayNs = redialNs;
             if (gateway.loggedOn()) {

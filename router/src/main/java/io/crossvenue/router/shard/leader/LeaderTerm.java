@@ -147,7 +147,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                         || leader.ahead().desk().kills().contains(Kill.DESK);
                 limits.add(
                         leader.gateway(name),
-                        new SessionTurns(this, leader.gateway(name), awaitsList, killed, session));
+                        new SessionTurns(this, shard, leader.gateway(name), awaitsList, killed, session));
             }
         }
     }

@@ -1,0 +1,118 @@
+package io.crossvenue.router.limits;
+
+import io.crossvenue.core.Time;
+import io.crossvenue.router.limits.SessionStanding.Need;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** What one leader has heard of the other shards' sessions at one venue, and so whose turn is next. */
+final class SessionQueue {
+    /** Longer than a shard that is only slow takes to log on. */
+    static final long PATIENCE_NS = 6_000 * Time.MILLIS;
+
+    /** A standing holds for this long, so a shard keeps its place while it changes its leader. */
+    static final long HOLDS_NS = 2_000 * Time.MILLIS;
+
+    private static final long PATIENCE_MAX_NS = 16 * PATIENCE_NS;
+
+    private final Time time;
+    private final Map<Integer, Place> places = new TreeMap<>();
+    private int lastBorrower = SessionStanding.NOBODY;
+    private long lastLoanNs;
+    private boolean logonSinceLastLoan = true;
+
+    private static final class Place {
+        final int shard;
+        SessionStanding standing;
+        long heardNs;
+        long dueNs;
+        long patienceNs = PATIENCE_NS;
+
+        Place(int shard, SessionStanding standing, long nowNs) {
+            this.shard = shard;
+            this.standing = standing;
+            dueNs = nowNs + PATIENCE_NS;
+        }
+    }
+
+    SessionQueue(Time time) {
+        this.time = time;
+    }
+
+    void heard(int shard, SessionStanding standing) {
+        long nowNs = time.nowNs();
+        Place place = places.get(shard);
+        if (standing.lends() && (place == null || place.standing.lendsTo() != standing.lendsTo())) {
+            lentTo(standing.lendsTo());
+        }
+        if (place == null || !holds(place) || !place.standing.waits()) {
+            place = new Place(shard, standing, nowNs);
+            places.put(shard, place);
+        }
+        place.standing = standing;
+        place.heardNs = nowNs;
+        if (standing.loggedOn()) {
+            sawSession(standing.ageNs());
+        }
+    }
+
+    /** A shard that a loan does not help may be refused for another reason, so its turns come ever more rarely. */
+    void lentTo(int shard) {
+        boolean sameTurn = shard == lastBorrower && time.nowNs() - lastLoanNs < HOLDS_NS;
+        lastBorrower = shard;
+        lastLoanNs = time.nowNs();
+        logonSinceLastLoan = false;
+        Place place = places.get(shard);
+        if (place != null && !sameTurn) {
+            place.dueNs = lastLoanNs + place.patienceNs;
+            place.patienceNs = Math.min(2 * place.patienceNs, PATIENCE_MAX_NS);
+        }
+    }
+
+    void sawSession(long ageNs) {
+        logonSinceLastLoan |= ageNs < time.nowNs() - lastLoanNs;
+    }
+
+    /** If not, even the lender is refused, as it is while the desk's password is being changed. */
+    boolean logonSinceLastLoan() {
+        return logonSinceLastLoan;
+    }
+
+    /** The shard whose turn it is, of those with at least this need, or {@link SessionStanding#NOBODY}. */
+    int next(Need least) {
+        long nowNs = time.nowNs();
+        return current()
+                .filter(place -> place.standing.waits() && place.standing.need().compareTo(least) >= 0)
+                .filter(place -> nowNs - place.dueNs >= 0)
+                .max(Comparator.<Place, Need>comparing(place -> place.standing.need())
+                        .thenComparingLong(place -> nowNs - place.dueNs))
+                .map(place -> place.shard)
+                .orElse(SessionStanding.NOBODY);
+    }
+
+    boolean hasIdleSession() {
+        return current().anyMatch(place -> place.standing.loggedOn() && place.standing.need() == Need.NONE);
+    }
+
+    Stream<Integer> lenders() {
+        return current().filter(place -> place.standing.lends()).map(place -> place.shard);
+    }
+
+    boolean waits(int shard) {
+        return current().anyMatch(place -> place.shard == shard && place.standing.waits());
+    }
+
+    boolean anyWaits() {
+        return current().anyMatch(place -> place.standing.waits());
+    }
+
+    private Stream<Place> current() {
+        return places.values().stream().filter(this::holds);
+    }
+
+    private boolean holds(Place place) {
+        return time.nowNs() - place.heardNs < HOLDS_NS;
+    }
+}
