@@ -1,15 +1,19 @@
-# Cancels wait for a session
+# Cancels waited for a session
 
-**Open.** `FewSessionsTest` has two marked tests, each with four shards.
+**How it showed.** With four shards and three sessions, 11 children were still live 60 s after every order was cancelled. With one session, the third kill of a term left 11 live too.
 
-`SessionTurns.heard` lends a trading shard's session only under a kill. Until then, a shard that is left out cannot send its cancels, including those for expiries.
-With three sessions, 11 children are still live 60 s after every order was cancelled. Expiries have no test.
+**Cause.** A trading shard lent its session only under a kill, and its 5 loans and 240 deferrals were never reset within a term.
 
-The proposed fix is a `CANCEL` need, driven by `Gateway.cancelAwaitsContact()`. Children that are left to expire need their own check.
-Only one shard should lend: today's rule exists because a lender may not get its session back during a change of password.
+**Fix.** While any shard waits, all tell each other how they stand (`SessionStanding`), and keep a queue (`SessionQueue`). A shard that has had its session for 6 s names the next one and logs out.
+The named shard dials at once, and the others hold back. Any child that is in flight, in doubt, expiring or to be cancelled earns a turn from a trading shard. Both counts and the `RETURN` need are gone.
 
-## A later kill can miss them
+| Option | Verdict |
+|---|---|
+| A need for cancels alone | Not built. It misses children that are left to expire, and those in flight when their shard gave way. |
+| Every shard gives way at once, as before | Not built. During a change of password, all would lose the venue. |
+| One named lender and borrower | Chosen. No other trading shard lends until someone has logged on since the last loan. A shard that loans do not help waits twice as long each time, up to 96 s. |
 
-With one session, two kills of the desk cancel every child, but the third leaves 11 live after 60 s.
-`SessionTurns` never resets its 5 loans and 240 deferrals within a leader's term. With either bound lifted, the third kill works too.
-The proposed fix is to count them afresh for each wait.
+**What stays.** A cancel still waits for its turn, and a shard whose children only rest hears of their fills when it next has a session. A venue that cancels on disconnect ends a lender's children.
+A venue that lowers its limit below the sessions in use, and drops none, looks like a changed password, so it still takes a kill.
+
+**Tests.** `FewSessionsTest`. `ScarceSessions` now also kills one trader, which leaves the other shards trading.
