@@ -5,14 +5,10 @@ import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.lab.audit.Violations;
-import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.random.Streams;
-import io.crossvenue.virtual.World;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -28,22 +24,14 @@ final class RescueKill {
     private static final double SHARE_OF_SEEDS = 0.4;
     private static final Duration ANSWERED_WITHIN = Duration.ofSeconds(6);
 
-    private final World world;
-    private final Loop desk;
-    private final SimCluster cluster;
-    private final Scenario scenario;
-    private final Consumer<String> story;
     private final AfterTrading after;
+    private final SimCluster cluster;
     private final RandomGenerator random;
 
-    RescueKill(World world, Loop desk, SimCluster cluster, Scenario scenario, Consumer<String> story) {
-        this.world = world;
-        this.desk = desk;
-        this.cluster = cluster;
-        this.scenario = scenario;
-        this.story = story;
-        after = new AfterTrading(world, desk, cluster, scenario);
-        random = Streams.of(scenario.seed(), "rescue kill");
+    RescueKill(AfterTrading after) {
+        this.after = after;
+        cluster = after.cluster();
+        random = Streams.of(after.scenario().seed(), "rescue kill");
     }
 
     /** Call it with the cluster at rest. */
@@ -56,13 +44,12 @@ final class RescueKill {
         if (shards == 1 || away.isEmpty() || random.nextDouble() >= SHARE_OF_SEEDS) {
             return;
         }
-        String venue =
-                scenario.venueNames().get(random.nextInt(scenario.venues().size()));
-        story.accept("After trading: a power cut, and a kill with only the routers of shard " + shard + " back");
+        String venue = after.anyVenue(random);
+        after.tell("a power cut, and a kill with only the routers of shard " + shard + " back");
         after.restOn(venue, "rescue", contract -> OrderIds.shardOfContract(contract, shards) == shard);
 
         SimCluster.each(cluster.routers, SimRouter::powerOff).run();
-        world.runFor(Duration.ofMillis(random.nextInt(500)));
+        after.world().runFor(Duration.ofMillis(random.nextInt(500)));
         Runnable othersReturn = SimCluster.each(away, SimRouter::powerOff);
         // A shard that has not heard from enough routers cannot prove its placement, and rightly has no leader.
         boolean led = after.eventually(() -> leads(shard));
@@ -81,21 +68,21 @@ final class RescueKill {
     private void kill(int shard, String venue, Violations violations) {
         if (cluster.venues.restingAt(venue) > 0) {
             Channel.callOnce(
-                    desk,
+                    after.desk(),
                     cluster.leader(shard),
                     Front::confirmDesk,
                     confirmed -> {},
-                    why -> world.count(Happening.KILL_WITH_NO_KEY_CONFIRMED));
+                    why -> after.world().count(Happening.KILL_WITH_NO_KEY_CONFIRMED));
         }
-        world.runFor(ANSWERED_WITHIN);
+        after.world().runFor(ANSWERED_WITHIN);
         // It is sent once, since a repeat after the others' return would hide its loss.
         Channel.callOnce(
-                desk,
+                after.desk(),
                 cluster.leader(shard),
                 front -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true)),
                 changed -> {},
                 why -> {});
-        world.runFor(ANSWERED_WITHIN);
+        after.world().runFor(ANSWERED_WITHIN);
         if (!after.eventually(() -> cluster.venues.restingAt(venue) == 0)) {
             violations.add("kill-switch-ignored", "a child of shard " + shard + " outlived a kill with the rescue key");
         }

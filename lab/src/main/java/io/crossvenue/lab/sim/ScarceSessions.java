@@ -4,12 +4,9 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.lab.audit.Violations;
 import io.crossvenue.lab.scenario.Scenario;
-import io.crossvenue.platform.Loop;
 import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
-import io.crossvenue.virtual.World;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
 /**
@@ -29,22 +26,14 @@ final class ScarceSessions {
     /** The other shards then go on trading at the venue, as they do when a trader cancels. */
     private static final double SHARE_THAT_KILL_A_TRADER = 0.1;
 
-    private final World world;
-    private final Loop desk;
-    private final SimCluster cluster;
-    private final Scenario scenario;
-    private final Consumer<String> story;
     private final AfterTrading after;
+    private final SimCluster cluster;
     private final RandomGenerator random;
 
-    ScarceSessions(World world, Loop desk, SimCluster cluster, Scenario scenario, Consumer<String> story) {
-        this.world = world;
-        this.desk = desk;
-        this.cluster = cluster;
-        this.scenario = scenario;
-        this.story = story;
-        after = new AfterTrading(world, desk, cluster, scenario);
-        random = new SplittableRandom(scenario.seed() ^ "scarce sessions".hashCode()).split();
+    ScarceSessions(AfterTrading after) {
+        this.after = after;
+        cluster = after.cluster();
+        random = new SplittableRandom(after.scenario().seed() ^ "scarce sessions".hashCode()).split();
     }
 
     /** Call it with the cluster at rest. Returns whether it struck. */
@@ -59,8 +48,7 @@ final class ScarceSessions {
     }
 
     private void strike(int shards, boolean killsTrader, Violations violations) {
-        String venue =
-                scenario.venueNames().get(random.nextInt(scenario.venues().size()));
+        String venue = after.anyVenue(random);
         int sessions = random.nextInt(1, shards);
         boolean powerCut = random.nextBoolean();
         Happening kind = powerCut ? Happening.POWER_CUT_WITH_TOO_FEW_SESSIONS : Happening.TOO_FEW_SESSIONS;
@@ -68,14 +56,14 @@ final class ScarceSessions {
         long othersChildren = killsTrader ? cluster.venues.restingAt(venue) : 0;
         after.restOn(venue, "scarce-before", contract -> true);
         if (cluster.venues.restingAt(venue) > 0) {
-            world.count(kind);
+            after.world().count(kind);
         }
-        story.accept("After trading: " + kind + ", " + shortage);
+        after.tell(kind + ", " + shortage);
 
         Runnable restart = powerCut ? SimCluster.each(cluster.routers, SimRouter::powerOff) : () -> {};
         cluster.play(venue, new VenueEvent.SetSettings(SettingsChange.ofSessions(sessions), null));
         cluster.play(venue, new VenueEvent.Cut(0.01));
-        world.runFor(AfterTrading.MOMENT);
+        after.world().runFor(AfterTrading.MOMENT);
         restart.run();
         if (!after.eventually(after::isOpen)) {
             violations.add("not-recovered", "the desk stayed shut with " + shortage);
@@ -91,10 +79,10 @@ final class ScarceSessions {
 
     private void insistOn(Kill kill) {
         Channel.callOnce(
-                desk,
+                after.desk(),
                 cluster.leader(0),
                 front -> front.change(SimCluster.OPERATOR, new DeskChange.SetKill(kill, true)),
                 changed -> {},
-                why -> desk.schedule(AfterTrading.MOMENT.toNanos(), () -> insistOn(kill)));
+                why -> after.desk().schedule(AfterTrading.MOMENT.toNanos(), () -> insistOn(kill)));
     }
 }

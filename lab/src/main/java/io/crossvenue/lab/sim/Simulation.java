@@ -134,8 +134,9 @@ public final class Simulation {
         } else if (quiesced && restore.hasBackups()) {
             restore.perhapsRestore(found);
         } else if (quiesced && setup.varied()) {
-            if (!new ScarceSessions(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found)) {
-                new RescueKill(world, desk, cluster, setup.scenario(), story::add).perhapsStrike(found);
+            AfterTrading after = new AfterTrading(world, desk, cluster, setup.scenario(), story::add);
+            if (!new ScarceSessions(after).perhapsStrike(found)) {
+                new RescueKill(after).perhapsStrike(found);
             }
         }
         Report report = Audit.of(folder, Audit.Options.STRICT, found);
