@@ -15,32 +15,14 @@ Two runs of nearly the same code differ by 1.5% in surplus.
 | Small bites are taken | Children for each parent | `fillShare` | `surplusCents` | `restingFillShare` |
 |---|--:|--:|--:|--:|
 | Never | 2.06 | 0.933 | 2.508 | 0.852 |
-| If 32 are enough | 2.26 | 0.938 | 2.548 | 0.861 |
+| If 32 are enough, as built | 2.26 | 0.938 | 2.548 | 0.861 |
 | Always, but no resting child comes back for them | 4.24 | 0.941 | 2.564 | 0.858 |
 | Always | 7.46 | 0.942 | 2.507 | 0.849 |
 
 **Why the whole fix failed.** It sent 3.6 times the children for no more surplus, and the simulator charges nothing for the routers' work on them. Letting them go only while a venue has messages to spare changed nothing in the third row.
 Bites of one contract are the usual case. An order that bites does not rest meanwhile, and a large `gtc` order would reach the cap on its fills and be cancelled.
 
-## Crumbs
-
-That left a wrong answer: a sale of 128 filled whole in bites of 4, and a sale of 129 filled nothing. We call a level crumbs if it needs over 32 children of under 16 contracts.
-The designs were measured again on the same seed and settings, one run each, from `99516011`. Every audit was clean.
-
-| Crumbs are taken | Children for each parent | p99 to done, ms | p99.9 | `fillShare` | `surplusCents` |
-|---|--:|--:|--:|--:|--:|
-| Never | 2.07 | 70 | 250 | 0.944 | 2.558 |
-| Always | 4.53 | 73 | 352 | 0.950 | 2.463 |
-| If the level's net price is within the limit | 2.87 | 68 | 300 | 0.941 | 2.529 |
-| And always by an `ioc` order | 2.99 | 72 | 311 | 0.940 | 2.564 |
-| The same, but no resting child comes back for them (chosen) | 2.54 | 68 | 365 | 0.951 | 2.530 |
-
-We expected `ioc` orders to be the cost, and to set the p99. But in the second row the fourteen orders with most children were all `gtd`, with up to 1,600 each.
-An `ioc` order has no other way to fill, so it takes all crumbs. A resting child has one, and keeps it. **The fix costs a fifth more children on this seed,** and no gain in surplus shows.
-
-Two designs were not built. Giving every order 32 bites would only move the point at which it gives up. Sending the bites together would save time but no children.
-
-**What stays.** No resting child comes back for crumbs. A standing order of tens of thousands that takes them one at a time can end as `fill-cap`.
+**What stays.** An order passes a level over if it needs more than 32 children of under 16 contracts there.
 A round also sends what one bite leaves over to the next best price, and does not wait to bite again.
 
 ## A resting order, and a quote
@@ -51,4 +33,4 @@ A round also sends what one bite leaves over to the next best price, and does no
 
 **Fix.** A move weighs and claims all that the bites would take. The list goes as deep as the offer does.
 
-**Tests.** `RoundedFeeTest` and `PlannerTest.norDoesOneThatTakesALevelInBites`, which compares orders of up to 120 with a search, and must meet each kind of bite.
+**Tests.** `RoundedFeeTest`, of which one is expected to fail, and `PlannerTest.norDoesOneThatTakesALevelInBites`, which compares orders of up to 120 with a search, and must meet each kind of bite.

@@ -26,7 +26,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
     /** A fee that rounds down may admit only part of a level, which is then taken in bites. Those of this size always are. */
     private static final long BITE_MIN = Sizes.of(16);
 
-    /** So are smaller ones, if so many would be enough. A level that needs more has only {@linkplain #takesCrumbs crumbs}. */
+    /** Smaller ones are taken if so many would be enough. With no bound, they would be most of the desk's children. */
     private static final long SMALL_BITES_MAX = 32;
 
     /** How much of a displayed level is neither the desk's own nor claimed. */
@@ -48,14 +48,8 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
 
     /** What one child after another could take of this offer's book. It is more than this offer if that is a bite. */
     public Offer inAllRounds(Terms terms, long wanted, int reach, FreeSize free) {
-        Offer all = forAMove(book, rules, terms, wanted, reach, free);
+        Offer all = of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free, false);
         return all != null && all.size() > size() ? all : this;
-    }
-
-    /** What a resting child could come back for: each level whole, as far as the first that has only crumbs. */
-    public static @Nullable Offer forAMove(
-            Book book, ListingRules rules, Terms terms, long wanted, int reach, FreeSize free) {
-        return of(book, book.side(terms.yesSide().opposite()), rules, terms, wanted, reach, free, false);
     }
 
     private static @Nullable Offer of(
@@ -82,7 +76,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
                     - (oneChild ? total : 0);
             long size =
                     Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
-            if (room <= 0 || (room < leastRoom(size) && !(oneChild && takesCrumbs(book, rules, terms, childPrice)))) {
+            if (room < leastRoom(size)) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
@@ -94,17 +88,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }
 
-    /**
-     * An immediate order has no other way to fill. A standing one rests instead if the net price is past its limit, which
-     * only the fee's rounding then keeps. Such children would be half of the desk's.
-     */
-    private static boolean takesCrumbs(Book book, ListingRules rules, Terms terms, int yesPrice) {
-        long netMicros =
-                level(book, rules, terms.outcome(), terms.side(), yesPrice, 0).netMicros();
-        return terms.immediate() || terms.side().cost(netMicros - terms.limit() * Dollars.MICROS_PER_PRICE_UNIT) <= 0;
-    }
-
-    /** A level of this size has only crumbs unless each child may have at least this much of it. */
+    /** A level of this size is taken only if each child may have at least this much of it. */
     static long leastRoom(long size) {
         return Math.max(1, Math.min(BITE_MIN, -Math.floorDiv(-size, SMALL_BITES_MAX)));
     }

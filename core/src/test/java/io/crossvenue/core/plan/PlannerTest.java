@@ -104,10 +104,10 @@ class PlannerTest {
     private enum Bite {
         LARGE,
         SMALL,
-        CRUMBS;
+        TOO_MANY;
 
         static Bite of(long room, long needed) {
-            return room >= 16_00 ? LARGE : needed <= 32 * room ? SMALL : CRUMBS;
+            return room >= 16_00 ? LARGE : needed <= 32 * room ? SMALL : TOO_MANY;
         }
     }
 
@@ -150,6 +150,7 @@ class PlannerTest {
                 } else if (largest < through) {
                     Bite bite = Bite.of(largest - Sizes.of(taken), through - Sizes.of(taken));
                     met.add(bite);
+                    safe = bite != Bite.TOO_MANY;
                     through = largest;
                 }
                 while (safe && Sizes.of(costOfFirst.size()) <= through) {

@@ -171,7 +171,7 @@ public record Moves(
         for (Book book : liquidity.books(order)) {
             if (liquidity.showsWithinLimit(book, terms)
                     && liquidity.ready(book)
-                    && offers.hasAny(book, terms, size.applyAsLong(book), order.free() == 0)) {
+                    && offers.hasAny(book, terms, size.applyAsLong(book))) {
                 return true;
             }
         }

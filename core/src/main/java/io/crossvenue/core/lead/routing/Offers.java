@@ -219,13 +219,10 @@ final class Offers {
     }
 
     /** Whether the book has free size for these terms, whoever's order is in the way and whatever an order has missed there. */
-    boolean hasAny(Book book, Terms terms, long size, boolean rests) {
+    boolean hasAny(Book book, Terms terms, long size) {
         OwnBook ours = liquidity.current(book);
         Offer.FreeSize free = (price, shown) -> ours.freeSize(terms.yesSide(), price, shown);
-        int reach = anyPrice(terms.yesSide());
-        return rests
-                ? Offer.forAMove(book, liquidity.rules(book), terms, size, reach, free) != null
-                : Offer.of(book, liquidity.rules(book), terms, size, reach, free) != null;
+        return Offer.of(book, liquidity.rules(book), terms, size, anyPrice(terms.yesSide()), free) != null;
     }
 
     private @Nullable Offer offer(Taker taker, Book book, int reach, Offer.FreeSize free) {

@@ -16,9 +16,8 @@
  * which are cheaper than anything left elsewhere, so that a miss needs no second trip.
  *
  * <p>The limit must hold for the smallest fill, at the child's price and at any better one, on or off the tick. Where
- * only a smaller child keeps the limit, a level is taken in several, one after another. A quote shows only the first of
- * them. Over 32 children of under 16 contracts each are crumbs. No resting child comes back for those, and a standing
- * order takes them only if the level's net price is within its limit.
+ * only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32
+ * are enough. A quote shows only the first of them.
  *
  * <p>When no free size is left, an {@code ioc} order routes what its children give back, and waits for the size that it
  * took to return. If it can expect to win as much as seven of the desk's usual orders, it waits 500 ms, or ten round
