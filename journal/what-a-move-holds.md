@@ -44,7 +44,18 @@ An adapter may deliver changes at once, and say only now and then how far it has
 | Recognise the child's arrival by a rise of exactly its size | Not built. Feeds merge changes, and the desk's children often have equal sizes. |
 | Count a fall from when it was heard, until the feed gives its next time | Chosen. A later rise may be the child, so the bound is what the level shows now. |
 
-Two fills still look like a live child until the feed gives a time or a report comes: one whose level has filled again, and one that leaves as much of the desk's other children at that price.
+That left two fills unseen: one whose level has filled again, and one that leaves as much of the desk's other children at that price.
+We had compared the feed's time with the child's *last* report, but only its *first* matters. A child never grows, so once the feed has passed its arrival, every size that the level shows bounds it, dated or not. Both fills now count from then on.
+
+**Before the feed has passed the child's arrival, no router can know.** Each row gives two histories in which the router hears the same words at the same times.
+
+| The level shows, undated | The child has filled, and its report is late | The child is live, and the feed lags |
+|---|---|---|
+| 100, 0, 100 | The child came and filled, and another firm joined. | Another firm came and went, and the child joined. |
+| 100, 200, 100, with two children of 100 | Both came, and the first filled. | Another firm came, the first child joined, and that firm left. |
+
+A hold is wrong in the first history, and costs a later order a price. No hold is wrong in the second, and costs the older order its turn. The router keeps the older order's turn.
+The doubt ends with the feed's next time past the arrival, the fill's report, or the refusal of the cancel. The adapters that come with Crossvenue give a time with each batch or read.
 
 ## Tests
 

@@ -510,7 +510,7 @@ public final class Gateway {
             return child.atRisk();
         }
         if (shown < child.atRisk()) {
-            watch.signs.shows(shown, feedMicros);
+            watch.signs.showsNow(shown, feedMicros);
         }
         return Math.min(child.atRisk(), watch.signs.mostLeft(shown, feedMicros));
     }

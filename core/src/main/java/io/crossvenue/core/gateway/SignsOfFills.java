@@ -15,6 +15,9 @@ final class SignsOfFills {
     /** By time, the least that the child's level has shown since then, so the sizes rise. Null while there is none. */
     private @Nullable NavigableMap<Long, Long> lows;
 
+    /** The child was on the book by this time, so all that the feed shows after it bounds the child. */
+    private long arrivedMicros = Long.MAX_VALUE;
+
     /** The reports account for every fill up to this time. */
     private long reportedMicros;
 
@@ -43,6 +46,7 @@ final class SignsOfFills {
             explained.clear();
             lows = lows.isEmpty() ? null : lows;
         }
+        arrivedMicros = Math.min(arrivedMicros, asOfMicros);
         reportedMicros = Math.max(reportedMicros, asOfMicros);
     }
 
@@ -56,29 +60,40 @@ final class SignsOfFills {
 
     /**
      * The level has changed since the feed's last whole batch. Returns whether that may have happened before any cancel.
-     * Once a cancel has left, only the end of the batch can tell, so the change counts when {@link #shows} is called.
+     * Once a cancel has left, only the end of the batch can tell, so the change counts when {@link #showsNow} is called.
      */
     boolean levelChanged(long sizeBefore, long size, long feedMicros, long heardMicros) {
         if (cancelledMicros == Long.MAX_VALUE) {
             boolean fallen = size < sizeBefore || (undated != null && undated.feedMicros == feedMicros);
             undated = fallen ? new Undated(size, feedMicros, heardMicros) : null;
             shows(sizeBefore, feedMicros);
-            shows(size, feedMicros + 1);
+            // A change that may be older than the child gets its earliest time, and any other its latest.
+            shows(
+                    size,
+                    feedMicros < arrivedMicros
+                            ? feedMicros + 1
+                            : Math.max(heardMicros, Math.max(feedMicros, reportedMicros) + 1));
         } else {
             changedAfterMicros = feedMicros;
         }
         return feedMicros < cancelledMicros;
     }
 
+    /** The feed, last whole at that time, shows so much of the child. */
+    void showsNow(long size, long feedMicros) {
+        boolean bounds = feedMicros > arrivedMicros && cancelledMicros == Long.MAX_VALUE;
+        shows(size, bounds ? Math.max(feedMicros, reportedMicros + 1) : feedMicros);
+    }
+
     /** The child's level had this size at that time. */
-    void shows(long size, long atMicros) {
+    private void shows(long size, long atMicros) {
         if (atMicros <= Math.max(reportedMicros, changedAfterMicros) || atMicros >= cancelledMicros) {
             return;
         }
         if (lows == null) {
             lows = new TreeMap<>();
         }
-        lows.values().removeIf(low -> low >= size);
+        lows.entrySet().removeIf(low -> low.getValue() > size || (low.getValue() == size && low.getKey() < atMicros));
         if (lows.size() < LOWS_MAX) {
             lows.putIfAbsent(lows.isEmpty() ? atMicros : Math.max(atMicros, lows.lastKey()), size);
         }

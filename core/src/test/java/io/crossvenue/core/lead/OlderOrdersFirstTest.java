@@ -29,6 +29,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An order that rests or waits for new size has the first choice of it, and keeps no more than it needs. */
 class OlderOrdersFirstTest {
@@ -289,6 +290,59 @@ class OlderOrdersFirstTest {
         assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anUndatedFallOutlastsARefillOnceTheFeedHasPassedTheChildsArrival(boolean reportComesFirst) {
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(100);
+        showsUndated(70);
+        VenueReport partFill = partFill(shard.a.child().childId(), 30);
+        if (reportComesFirst) {
+            shard.a.says(partFill);
+        }
+        showsUndated(0, 2_000);
+        shard.a.says(partFill);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5000");
+    }
+
+    @Test
+    void norDoesALaterChildAtThatPriceHideIt() {
+        shard.restOnA();
+        String first = shard.a.child().childId();
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(200);
+        shard.waitMillis(10);
+        shard.a.tells(first, WORKING);
+        showsUndated(100);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
+    /** The router hears the same if the first 100 were the child, it filled, and its report is late. */
+    @Test
+    void aLiveChildKeepsItsTurnIfOtherSizeCameAndWentBeforeIt() {
+        shard.restOnA();
+        showsUndated(100, 0, 100);
+        offerTwoLevels();
+
+        assertThat(takenBy(shard.buy(IOC))).containsExactly("100 at 5100");
+    }
+
+    /** The router hears the same if the 200 were both children, the first filled, and its report is late. */
+    @Test
+    void alsoIfOtherSizeLeftItsLevelBeforeTheDesksNextChildCame() {
+        shard.restOnA();
+        shard.restOnA();
+        showsUndated(100, 200, 100);
+        offerTwoLevels();
+
+        assertThat(shard.a.cancels).containsExactlyElementsOf(shard.a.orders);
+    }
+
     @Test
     void norIfItWentLongBeforeTheOfferCame() {
         shard.restOnA();
@@ -440,6 +494,27 @@ class OlderOrdersFirstTest {
             shard.a.shows(true, shard.a.child().price(), size);
             shard.a.feedCatchesUp();
         }
+    }
+
+    private void showsUndated(long... sizes) {
+        for (long size : sizes) {
+            shard.waitMillis(10);
+            shard.a.shows(true, shard.a.child().price(), size);
+        }
+    }
+
+    private VenueReport partFill(String childId, long size) {
+        long now = shard.a.now();
+        return new VenueReport.Found(
+                childId,
+                now,
+                0,
+                now,
+                WORKING,
+                Sizes.of(size),
+                List.of(ScriptedVenue.fill("x", size)),
+                Trouble.NONE,
+                "");
     }
 
     private void offerTwoLevels() {
