@@ -22,6 +22,26 @@ Two runs of nearly the same code differ by 1.5% in surplus.
 **Why the whole fix failed.** It sent 3.6 times the children for no more surplus, and the simulator charges nothing for the routers' work on them. Letting them go only while a venue has messages to spare changed nothing in the third row.
 Bites of one contract are the usual case. An order that bites does not rest meanwhile, and a large `gtc` order would reach the cap on its fills and be cancelled.
 
+## The bound, tried again
+
+A sale of 128 fills whole in bites of 4, and a sale of 129 fills nothing. We call a level crumbs if it needs over 32 children of under 16 contracts.
+Four ways to take crumbs were measured on the same seed and settings, one run each, from `99516011`. Every audit was clean.
+
+| Crumbs are taken | Children for each parent | p99 to done, ms | p99.9 | `fillShare` | `surplusCents` |
+|---|--:|--:|--:|--:|--:|
+| Never, as built | 2.07 | 70 | 250 | 0.944 | 2.558 |
+| Always | 4.53 | 73 | 352 | 0.950 | 2.463 |
+| If the level's net price is within the limit | 2.87 | 68 | 300 | 0.941 | 2.529 |
+| And always by an `ioc` order | 2.99 | 72 | 311 | 0.940 | 2.564 |
+| The same, but no resting child comes back for them (`d26dd91c`, reverted) | 2.54 | 68 | 365 | 0.951 | 2.530 |
+
+We expected `ioc` orders to be the cost. But in the second row the fourteen orders with most children were all `gtd`, with up to 1,600 each.
+Even the last row costs a fifth more children, against a target of 2.1, and no gain in surplus shows. It also makes `limitToTake` untrue, since a tighter limit then takes the level too.
+Two designs were not built. Giving every order 32 bites would only move the point at which it gives up. Sending the bites together would save time but no children.
+
+The bound stays, since it is the documented rule. The manual of 0.4.0 says: "Where only a smaller child keeps the limit, a level is taken in several, if each can have 16 contracts or more, or if 32 are enough."
+Its README also listed the bound among the known issues. The sentence was lost when the manual was shortened, and is back. None of the five promises is touched, the order ends as `listing-terms`, and its quote names the price and size that it left.
+
 **What stays.** An order passes a level over if it needs more than 32 children of under 16 contracts there.
 A round also sends what one bite leaves over to the next best price, and does not wait to bite again.
 

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.TimeInForce;
 import io.crossvenue.core.plan.Quote;
@@ -54,9 +55,10 @@ class RoundedFeeTest {
 
     @Test
     void anOrderThatNeedsOver32SmallBitesPassesThatPriceOver() {
-        sellInBitesOfFour(129);
+        long order = sellInBitesOfFour(129);
 
         assertThat(shard.a.orders).isEmpty();
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.LISTING_TERMS);
     }
 
     @Test
@@ -65,6 +67,17 @@ class RoundedFeeTest {
         sellInBitesOfFour(129);
 
         assertThat(shard.a.orders).extracting(VenueOrder::sizeHundredths).containsExactly(4_00L);
+    }
+
+    @Test
+    void aQuoteOfThatOrderNamesThePriceAndTheCause() {
+        shard.a.shows(true, 8_000, 444);
+
+        Quote quote =
+                shard.leader.quote("T", "C", new Terms(Side.SELL, Outcome.YES, 129_00, 7_887, TimeInForce.IOC, 0));
+
+        assertThat(quote.arrival().passedOver())
+                .containsExactly(new PassedOver("A", 8_000, 444_00, PassedOver.Why.TERMS));
     }
 
     @Test
