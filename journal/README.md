@@ -13,6 +13,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [The desk's own orders in the book](own-orders.md)
 - [One plan, in steps](plan-in-steps.md)
 - [Firm claims](firm-claims.md)
+- [Size that may be there is in doubt](size-in-doubt.md)
 - [Waiting for refills](waiting-for-refills.md)
 - [Reaching past a leg](free-reach.md)
 - [The price against 0.4.0](price-against-0.4.0.md)

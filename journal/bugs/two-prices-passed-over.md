@@ -11,7 +11,7 @@ We replayed each seed with the planner printing what it saw, and the fingerprint
 **Cause.** The desk's own bid for 3,027 had rested at that level. Birch expired it 50 ms before its order's end, and 36 ms before the sale's child left. `VenueExpiry.canWait` puts such a report aside until the order expires, so that a crowd of expiries is taken in at a pace. It always does so in an order's last 100 ms. Nothing tells `OwnBook` meanwhile, so the planner took 3,027 from the 150 on the feed, and found nothing free or in doubt.
 
 **Fix.** The log keeps its pace, but `ChildEffects.expired` takes the child out of `OwnBook` as soon as the report comes. It then hides no size and stands in no taker's way, and its later end marks nothing again.
-We did not measure what this costs when a crowd expires. An expiry whose report is itself late or lost is still not known until the venue answers.
+We did not measure what this costs when a crowd expires.
 
 ## A taker with a late report hides a refill
 
@@ -24,4 +24,4 @@ Our first guess, that the leader took alder for silent, was wrong: alder counted
 **Fix.** A book now tells the claims of all size that joins a level at which a taker is aimed, and `Claims.grew` raises the bound by as much. So the doubt is as large as all the level's falls, where it used to be only the net fall. The claim itself stays, since another firm may have emptied the level.
 
 We had first meant to drop the bound whenever such a level shrinks. That would put a whole claim in doubt when another firm takes one contract, so it was not built.
-Two refills still raise no bound: one that comes in the same update as the take, and one that comes while a resting child of the desk's is joining or leaving that level.
+That left a late report of an expiry, and two kinds of refill, still hiding size. [A later design](../size-in-doubt.md) covers them, and replaces `Claims.grew`.

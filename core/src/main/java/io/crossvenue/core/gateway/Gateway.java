@@ -488,6 +488,14 @@ public final class Gateway {
         }
     }
 
+    /** An order waits to learn whether this resting child is still there. Nothing more is sent if it is being asked about. */
+    public void askAbout(String childId) {
+        ChildWatch watch = poller.watch(childId);
+        if (watch != null && watch.quiet()) {
+            poller.askAboutNow(watch);
+        }
+    }
+
     /** The feed, last whole at that time, shows a change at a resting child's price, to or from less than its size. */
     public void levelChanged(String childId, long sizeBefore, long size, long feedMicros) {
         ChildWatch watch = poller.watch(childId);

@@ -115,6 +115,9 @@ final class ChildReports implements Gateway.Listener {
         } else if (before.settled() && !after.settled()) {
             liquidity.gateway(venue).inherit(order, after);
         }
+        if (!before.state().ended()) {
+            routing.effects.reported(order, before, after, when);
+        }
         return after;
     }
 

@@ -53,7 +53,7 @@ public final class Book {
 
     private long watchedAskBits;
 
-    /** Hears of size that joins the levels with these bits, until its claims have ended. */
+    /** Hears of each update of the levels with these bits, until its claims have ended. */
     private @Nullable OwnBook claimant;
 
     private long claimedBits;
@@ -218,8 +218,8 @@ public final class Book {
         tellLadders();
     }
 
-    /** A taker has claimed size at this price, so its claims must hear if the level refills. */
-    public void watchClaimed(OwnBook ours, int price) {
+    /** The desk is changing this level, so its claims must hear what the feed says of it. */
+    void watchClaimed(OwnBook ours, int price) {
         claimant = ours;
         claimedBits |= bitOf(price);
         tellLadders();
@@ -287,8 +287,8 @@ public final class Book {
             last(maker).gone(price, sizeBefore, feed.batches());
         }
         side(maker).set(price, size);
-        if (claimant != null && size > sizeBefore && (claimedBits & bitOf(price)) != 0) {
-            claimedLevelGrew(claimant, maker.opposite(), price, size - sizeBefore);
+        if (claimant != null && (claimedBits & bitOf(price)) != 0) {
+            claimedLevelChanged(claimant, maker.opposite(), price, sizeBefore, size);
         }
         if (watcher == null) {
             return;
@@ -303,9 +303,8 @@ public final class Book {
         }
     }
 
-    private void claimedLevelGrew(OwnBook ours, Side taker, int price, long size) {
-        ours.expireClaims(feed);
-        ours.grew(taker, price, size);
+    private void claimedLevelChanged(OwnBook ours, Side taker, int price, long sizeBefore, long size) {
+        ours.levelChanged(this, taker, price, sizeBefore, size);
         if (!ours.hasClaims(Side.BUY) && !ours.hasClaims(Side.SELL)) {
             claimant = null;
             claimedBits = 0;

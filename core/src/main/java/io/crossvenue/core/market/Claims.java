@@ -49,8 +49,12 @@ final class Claims {
         LEFT,
         /** It hides all that there is, at its price and at every better one. */
         ALL,
-        /** It hides nothing. A resting child of this size counts as the desk's own, and may not be on the feed. */
-        UNSHOWN
+        /** It hides nothing. A new resting child of this size counts as the desk's own, and may not be on the feed yet. */
+        JOINING,
+        /** The same for size that the desk is withdrawing, which may be off the feed already. */
+        LEAVING,
+        /** The same for size that may have {@link MissingChildren left unreported}. */
+        MISSING
     }
 
     private static final class Claim {
@@ -104,11 +108,11 @@ final class Claims {
         final PriceTotals overtaking = new PriceTotals();
         final PriceTotals overtakingAndDoubted = new PriceTotals();
 
-        /** The most that other firms had at a price before the claims that now stand, and what has joined since. */
+        /** The most that other firms can have had at a price when the feed last told of it. */
         final Map<Long, Long> othersBefore = new HashMap<>(0);
 
-        /** How many are {@link Kind#UNSHOWN}. */
-        final PriceTotals unshown = new PriceTotals();
+        final PriceTotals joining = new PriceTotals();
+        final PriceTotals leaving = new PriceTotals();
 
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
@@ -130,21 +134,20 @@ final class Claims {
         count(claim, 1);
     }
 
-    /** Other firms have at most this much at the price, counting what has been claimed and the feed has yet to show as gone. */
-    void othersHave(Side taker, int price, long size) {
-        totals(taker).othersBefore.put(taker.cost(price), size);
+    /**
+     * Notes the most that other firms can have at a price. That holds until the feed next tells of the level, because
+     * a claim that comes into doubt meanwhile cannot have changed it.
+     */
+    void boundOthers(Side taker, int price, long others) {
+        totals(taker).othersBefore.put(taker.cost(price), Math.max(0, othersAtMost(taker, price, others)));
     }
 
-    /**
-     * Size that joins a level under a taker's claim raises the bound. Otherwise a level that was taken and has refilled
-     * would pass for one that the taker has yet to reach. Size that may be a new child of the desk's does not count.
-     */
-    void grew(Side taker, int price, long size) {
+    /** Whether the level has grown by just the desk's new children, to just what other firms had besides. */
+    boolean onlyJoined(Side taker, int price, long growth, long others) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
-        if (totals.unshown.at(cost) == 0) {
-            totals.othersBefore.computeIfPresent(cost, (same, before) -> before + size);
-        }
+        Long before = totals.othersBefore.get(cost);
+        return growth > 0 && growth == totals.joining.at(cost) && before != null && before == others;
     }
 
     void forgetOthers(Side taker, int price) {
@@ -247,7 +250,6 @@ final class Claims {
             if (!claim.ended) {
                 claim.ended = true;
                 count(claim, -1);
-                ended(claim, 0);
             }
         }
     }
@@ -259,7 +261,9 @@ final class Claims {
 
     /** Whether the feed shows the desk's resting children at this price as they are. */
     boolean showsOwn(Side taker, int price) {
-        return left(taker, price) == 0 && totals(taker).unshown.at(taker.cost(price)) == 0;
+        Totals totals = totals(taker);
+        long cost = taker.cost(price);
+        return totals.left.at(cost) == 0 && totals.joining.at(cost) == 0 && totals.leaving.at(cost) == 0;
     }
 
     /** Ends the claims that the feed has passed, and puts in doubt those whose effect it may show. */
@@ -271,19 +275,10 @@ final class Claims {
             claim.doubtedFromMicros =
                     claim.doubtedFromMicros == Long.MIN_VALUE ? caughtUpMicros : claim.doubtedFromMicros;
             claim.ended = claim.untilMicros <= caughtUpMicros;
-            if (claim.ended) {
-                ended(claim, claim.kind == Kind.TAKEN ? claim.size : 0);
-            } else {
+            if (!claim.ended) {
                 count(claim, 1);
             }
         }
-    }
-
-    /** @param shownGone how much of other firms' size the feed has thereby shown to be gone */
-    private static void ended(Claim claim, long shownGone) {
-        Totals totals = claim.totals;
-        boolean last = totals.sizes.at(claim.cost) == 0 && totals.unshown.at(claim.cost) == 0;
-        totals.othersBefore.computeIfPresent(claim.cost, (cost, size) -> last ? null : Math.max(0, size - shownGone));
     }
 
     boolean any(Side taker) {
@@ -348,7 +343,9 @@ final class Claims {
             totals.overtakingAndDoubted.add(claim.cost, claim.doubted && claim.overtaking ? size : 0);
         }
         switch (claim.kind) {
-            case UNSHOWN -> totals.unshown.add(claim.cost, sign);
+            case JOINING -> totals.joining.add(claim.cost, size);
+            case LEAVING -> totals.leaving.add(claim.cost, size);
+            case MISSING -> {}
             case ALL -> totals.gone.add(claim.cost, sign);
             case AIMED, TAKEN -> totals.sizes.add(claim.cost, size);
             case SPARE -> {

@@ -28,6 +28,9 @@ public final class OwnBook {
     /** Null while there are none. */
     private @Nullable Claims claims;
 
+    /** Null while no child is missing or has an expiry. */
+    private @Nullable MissingChildren missing;
+
     OwnBook(OwnOrders contract, String venue) {
         this.contract = contract;
         this.venue = venue;
@@ -238,10 +241,60 @@ public final class OwnBook {
         return claims == null ? 0 : claims.yieldedTo(order, taker, price);
     }
 
-    /** From that time on the feed may not show this resting child, so as much size at its price may be other firms'. */
-    public void markUnshown(String owner, Own resting, long size, long fromMicros) {
-        claims().claim(owner, Claims.Kind.UNSHOWN, resting.side().opposite(), resting.price(), size);
+    /** The feed may not show this new resting child yet, so as much size at its price may be other firms'. */
+    public void markJoining(Own resting, long size) {
+        doubt(resting.id(), Claims.Kind.JOINING, resting, size, Long.MIN_VALUE);
+    }
+
+    /** The same for size that the desk withdraws, from the first time at which it can have left. */
+    public void markLeaving(String owner, Own resting, long size, long fromMicros) {
+        doubt(owner, Claims.Kind.LEAVING, resting, size, fromMicros);
+    }
+
+    void doubt(String owner, Claims.Kind kind, Own resting, long size, long fromMicros) {
+        claims().claim(owner, kind, resting.side().opposite(), resting.price(), size);
         arrives(owner, new Moment(fromMicros, Claims.NEVER));
+    }
+
+    /** The venue ends the resting child then, whether or not it reports that. */
+    public void expiresAt(Own resting, long venueMicros) {
+        missing().expiresAt(resting, venueMicros);
+    }
+
+    /** The first few of the {@link MissingChildren} that a taker with this price would meet. */
+    public List<Own> missingInTheWay(Side taker, int price) {
+        return missing == null ? List.of() : missing.inTheWay(taker, price);
+    }
+
+    private MissingChildren missing() {
+        if (missing == null) {
+            missing = new MissingChildren(this);
+        }
+        return missing;
+    }
+
+    /** If the level shows less than the desk must have there, all that it shows may be other firms'. The oldest child would have filled first. */
+    public void doubtShortfall(Book book, Side maker, int price) {
+        expireClaims(book.feed());
+        OwnLevel level = restingAt(maker, price);
+        long displayed = book.side(maker).sizeAt(price);
+        if (level != null
+                && displayed > 0
+                && displayed < level.total()
+                && claims().othersAtMost(maker.opposite(), price, displayed - level.total()) < 0) {
+            level.children().stream()
+                    .filter(child -> level.sizeOf(child) > 0 && !stands(child.id()))
+                    .findFirst()
+                    .ifPresent(oldest -> missing().add(oldest, level.total()));
+        }
+    }
+
+    /** The venue has said what had become of a resting child by that time. */
+    public void accountedFor(Own resting, long expireMicros, long asOfMicros) {
+        if (missing != null) {
+            missing.accountedFor(resting, expireMicros, asOfMicros);
+            missing = missing.isEmpty() ? null : missing;
+        }
     }
 
     /** The owner meets the book then. A feed that has passed that moment ends its claims. */
@@ -256,19 +309,32 @@ public final class OwnBook {
         return claims == null ? null : claims.arrival(childId);
     }
 
-    /** Call it before the desk changes a level. What other firms have there now bounds the doubts that the change will cause. */
-    public void willChange(Side taker, int price, long displayed) {
-        claims().othersHave(
+    /** Call it before the desk changes a level. The change puts nothing in doubt until the feed next tells of that level. */
+    public void willChange(Book book, Side taker, int price) {
+        claims().boundOthers(
                         taker,
                         price,
-                        Math.max(0, claims().othersAtMost(taker, price, lessOwn(taker, price, displayed))));
+                        lessOwn(taker, price, book.side(taker.opposite()).sizeAt(price)));
+        book.watchClaimed(this, price);
     }
 
-    /** The feed shows that so much has joined a level. */
-    void grew(Side taker, int price, long size) {
-        if (claims != null) {
-            claims.grew(taker, price, size);
+    /**
+     * A feed gives only totals, so any update may be the desk's change and another firm's together. Which of the desk's
+     * changes it can include is known once its batch has a time.
+     */
+    void levelChanged(Book book, Side taker, int price, long sizeBefore, long size) {
+        expireClaims(book.feed());
+        if (claims == null || claims.onlyJoined(taker, price, size - sizeBefore, lessOwn(taker, price, size))) {
+            return;
         }
+        claims.forgetOthers(taker, price);
+        book.feed().afterBatch(() -> {
+            expireClaims(book.feed());
+            if (claims != null) {
+                claims.forgetOthers(taker, price);
+                willChange(book, taker, price);
+            }
+        });
     }
 
     /** Whether children have claimed all of a level that a taker could ever get. */
@@ -314,17 +380,27 @@ public final class OwnBook {
         claims().mark(Claims.Kind.LEFT, resting.side().opposite(), resting.price(), size, when);
     }
 
-    /** The child then took so much. Call it before the child is released. */
-    public void markTaken(String childId, Side taker, int price, long size, Moment when) {
-        if (!stands(childId)) {
-            // The level may have been seen again since the claim lapsed, so this trade must not count as gone twice.
+    /** The desk has learned of a change at this price, which the feed may have shown when other firms' size was last bounded. */
+    public void forgetOthers(Side taker, int price) {
+        if (claims != null) {
+            claims.forgetOthers(taker, price);
+        }
+    }
+
+    /** A child then took so much. */
+    public void markTaken(Side taker, int price, long size, Moment when) {
+        if (!when.exact()) {
+            // The feed may have shown this trade while no claim at its price explained it, and it must not count twice.
             claims().forgetOthers(taker, price);
         }
         claims().mark(Claims.Kind.TAKEN, taker, price, size, when);
     }
 
-    /** Drops the claims that the feed has caught up with. */
+    /** Drops the claims that the feed has caught up with, and doubts the children whose expiry it has passed. */
     public void expireClaims(VenueBooks feed) {
+        if (missing != null) {
+            missing.feedReached(feed.caughtUpMicros());
+        }
         if (claims != null) {
             claims.expire(feed.caughtUpMicros());
             claims = claims.any(Side.BUY) || claims.any(Side.SELL) ? claims : null;

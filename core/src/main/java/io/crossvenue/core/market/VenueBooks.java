@@ -32,6 +32,8 @@ public final class VenueBooks {
 
     private final Set<Book> unsavedResults = new LinkedHashSet<>();
 
+    private final List<Runnable> afterBatch = new ArrayList<>();
+
     VenueBooks(String venue) {
         this.venue = venue;
     }
@@ -137,6 +139,13 @@ public final class VenueBooks {
         caughtUpMicros = venueMicros;
         live = true;
         batches++;
+        afterBatch.forEach(Runnable::run);
+        afterBatch.clear();
+    }
+
+    /** Runs the task once the batch that is being read is whole, and so has a time. */
+    public void afterBatch(Runnable task) {
+        afterBatch.add(task);
     }
 
     /** How many batches of changes have been whole. */
@@ -148,6 +157,7 @@ public final class VenueBooks {
     public void broke() {
         // The venue may correct a result unheard. It tells each one again with the next snapshot.
         unsavedResults.clear();
+        afterBatch.clear();
         live = false;
         List<Book> kept = books.stream().filter(Objects::nonNull).toList();
         books.clear();

@@ -44,7 +44,7 @@ class BestSplitTest {
 
     @Test
     void soDoTakersWhoseChildrenReachPastSizeInDoubt() {
-        assertThat(IntStream.of(1546, 2800, 3101, 4169, 4517, 11289, 12477, 14390)
+        assertThat(IntStream.of(1546, 2800, 3101, 4169, 4517, 4999, 11289, 12477, 14390)
                         .mapToObj(seed -> new Trial(seed).shortfall()))
                 .filteredOn(shortfall -> !shortfall.isEmpty())
                 .isEmpty();

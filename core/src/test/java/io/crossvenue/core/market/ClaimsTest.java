@@ -42,7 +42,7 @@ class ClaimsTest {
                         plain.add(PlainClaims.Claim.past(side, price, PlainClaims.ALL, new Moment(until, true)));
                     }
                     case 4 -> {
-                        fast.markTaken(owner, side, price, Sizes.of(size), when);
+                        fast.markTaken(side, price, Sizes.of(size), when);
                         plain.add(PlainClaims.Claim.past(side, price, size, when));
                     }
                     case 5, 6 -> book.feed().caughtUp(now);

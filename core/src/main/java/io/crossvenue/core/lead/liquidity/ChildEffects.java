@@ -29,7 +29,7 @@ public final class ChildEffects {
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);
             book.joinsQueue(ours, listed.side(ours.side()).sizeAt(ours.price()));
-            book.markUnshown(child.id(), ours, child.atRisk(), Long.MIN_VALUE);
+            book.markJoining(ours, child.atRisk());
         }
     }
 
@@ -76,11 +76,31 @@ public final class ChildEffects {
         }
     }
 
+    /** Call it last for each report about a child that was open. Only an answer with no news shows that the feed misleads. */
+    public void reported(Order order, Child before, Child after, Moment when) {
+        Book listed = after.intent().resting() ? liquidity.bookOf(order, after) : null;
+        if (listed == null) {
+            return;
+        }
+        OwnBook book = liquidity.own(listed);
+        Own ours = Liquidity.ownChild(order, after);
+        if (book.has(ours)) {
+            book.accountedFor(ours, after.intent().expireMicros(), when.venueMicros());
+        }
+        boolean traded = after.filled() > before.filled();
+        if (traded) {
+            book.forgetOthers(ours.side().opposite(), ours.price());
+        }
+        if (traded || after.state().ended() || when.exact()) {
+            book.doubtShortfall(listed, ours.side(), ours.price());
+        }
+    }
+
     /** The feed may show that a resting child is smaller before its venue confirms that. */
     public void reducing(Order order, Child child, long toSize) {
         long less = child.intent().size() - toSize;
         willChange(order, child)
-                .markUnshown(
+                .markLeaving(
                         shrinking(child),
                         Liquidity.ownChild(order, child),
                         less,
@@ -98,7 +118,7 @@ public final class ChildEffects {
     public void cancelling(Order order, Child child) {
         if (child.intent().resting() && !child.state().ended()) {
             willChange(order, child)
-                    .markUnshown(
+                    .markLeaving(
                             leaving(child),
                             Liquidity.ownChild(order, child),
                             child.atRisk(),
@@ -204,7 +224,6 @@ public final class ChildEffects {
                 left -= fill.size();
                 boolean timed = fill.venueAtMicros() != 0 && fill.venueAtMicros() <= when.venueMicros();
                 book.markTaken(
-                        child.id(),
                         order.terms().yesSide(),
                         order.terms().outcome().price(fill.price(), Outcome.YES),
                         fill.size(),
@@ -219,10 +238,7 @@ public final class ChildEffects {
         Book listed = child.intent().resting() ? liquidity.bookOf(order, child) : null;
         if (listed != null) {
             Own ours = Liquidity.ownChild(order, child);
-            book.willChange(
-                    ours.side().opposite(),
-                    ours.price(),
-                    listed.side(ours.side()).sizeAt(ours.price()));
+            book.willChange(listed, ours.side().opposite(), ours.price());
         }
         return book;
     }

@@ -328,8 +328,7 @@ public final class Liquidity {
             beyond -= size;
             if (size > 0) {
                 long spare = Math.max(0, Math.min(size, passed - beyond));
-                ours.willChange(side, price, ladder.size(rank));
-                leg.book().watchClaimed(ours, price);
+                ours.willChange(leg.book(), side, price);
                 if (size > spare) {
                     ours.claim(childId, side, price, size - spare);
                 }
@@ -352,11 +351,24 @@ public final class Liquidity {
         }
     }
 
+    /** Asks about the children whose size an order waits for, since their reports may have been lost. */
+    public void askAboutMissing(Order order, Offer wanted) {
+        Terms terms = order.terms();
+        for (Own child : own(wanted.book()).missingInTheWay(terms.yesSide(), wanted.childYesPrice(terms))) {
+            gateway(wanted.book()).askAbout(child.id());
+        }
+    }
+
     public void opened(Order order, Child child) {
         Own ours = ownChild(order, child);
         own(order.key().contract()).add(ours, child.atRisk());
         if (ours.resting()) {
             restingSizes.opened(order, child);
+            if (child.intent().expireMicros() != 0) {
+                own(order.key().contract())
+                        .on(ours.venue())
+                        .expiresAt(ours, child.intent().expireMicros());
+            }
             for (Book book : books(order.key().contract())) {
                 if (book.venue().equals(ours.venue())) {
                     book.watchLevel(ours.side(), ours.price());
@@ -368,7 +380,12 @@ public final class Liquidity {
 
     /** Undoes {@link #opened}. */
     public void closed(Order order, Child child) {
-        own(order.key().contract()).remove(ownChild(order, child));
+        Own ours = ownChild(order, child);
+        OwnOrders contract = own(order.key().contract());
+        contract.remove(ours);
+        if (ours.resting()) {
+            contract.on(ours.venue()).accountedFor(ours, child.intent().expireMicros(), Long.MAX_VALUE);
+        }
         restingSizes.closed(child);
     }
 

@@ -231,6 +231,7 @@ public final class ContractQueue implements Book.Watcher {
         ours.queueShowed(maker, price, sizeBefore);
         if (level.total() > size) {
             level.eachOver(size, context.liquidity.gateway(book)::suspect);
+            book.feed().afterBatch(() -> ours.doubtShortfall(book, maker, price));
         }
         // A snapshot fills an emptied book, so it does not say what the level had before.
         long before = book.stale() ? size : sizeBefore;

@@ -117,6 +117,7 @@ record Waits(
         switch (wait.reason()) {
             case CHEAPER_SIZE_IN_DOUBT, CLOSE_LEAVING, GATHERING -> {
                 wait.held().forEach(leg -> liquidity.holdWhileWaiting(owner(order), order, leg));
+                wait.wanted().forEach(leg -> liquidity.askAboutMissing(order, leg));
             }
             case VENUE_BUSY -> {
                 liquidity.holdWhileWaiting(owner(order), order, wait.held().get(0));

@@ -66,13 +66,13 @@
  * <p>A share of an order waits for cheaper size in these cases:
  *
  * <ul>
- *   <li>A child has claimed the size, and the size has shrunk, so the feed may show that trade already. The share waits
- *       up to 2 s, until that child is answered or the feed has passed its arrival. A late acknowledgement therefore
- *       holds nobody up.
+ *   <li>A child has claimed the size, and the feed has told of that level since the child could have arrived, so it may
+ *       show that trade already. The share waits up to 2 s, until that child is answered or the feed has passed its
+ *       arrival. A late acknowledgement therefore holds nobody up.
  *   <li>A child has claimed the size, and may have overtaken the order's own child or found better size on its way. The
  *       share waits in the same way.
  *   <li>The size may be the desk's own. The share waits up to 2 s for the feed to show that the desk's child has come
- *       or gone.
+ *       or gone. If the feed has passed that child's expiry, or shows less than the desk has there, the venue is asked.
  *   <li>The venue's feed has just broken. The share waits up to 2 s from its last word, until it sends a new book or
  *       the other venues' prices move.
  *   <li>The venue is out of messages. The share waits until it can take a child, for as long as the order's time
