@@ -77,7 +77,7 @@ public final class CorrectionPoller {
 
     private void poll() {
         VenueConnection session = poller.session();
-        if (session == null) {
+        if (session == null || !session.guarantees().reportsBusts()) {
             pollAfter(UNANSWERED_NS);
         } else {
             pollAfter(EVERY_NS); // The request is dropped if the session ends first.
@@ -92,9 +92,7 @@ public final class CorrectionPoller {
             requestId = "C" + poller.newQueryId();
             askedAfter = cursor;
         }
-        if (session.guarantees().reportsBusts()) {
-            session.corrections(requestId, cursor);
-        }
+        session.corrections(requestId, cursor);
         pollAfter(UNANSWERED_NS);
     }
 

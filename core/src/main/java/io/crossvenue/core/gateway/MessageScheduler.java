@@ -17,8 +17,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then the pages of lists, urgent
- * queries, those about stuck children, new children and sweeps. A long run of cancels leaves a small share to the pages and
+ * Keeps one shard's messages to a venue within its share of the venue's limits. Cancels go first, then the pages of lists in turn with
+ * urgent queries, then those about stuck children, new children and sweeps. A long run of cancels leaves a small share to the pages and
  * urgent queries. A child waits in each queue at most once, which bounds them. Whatever the limits, a long queue leaves in
  * turns, and only as fast as the venue answers.
  */
@@ -75,7 +75,7 @@ final class MessageScheduler {
     /** For children that their venue has denied having. They go at the share of stuck children, but wait for no query. */
     private final Set<ChildWatch> slowCancels = new LinkedHashSet<>();
 
-    private final Set<ChildWatch> urgent = new LinkedHashSet<>();
+    private final UrgentQueries urgent = new UrgentQueries();
     private final Set<ChildWatch> stuck = new LinkedHashSet<>();
     private final Set<ChildWatch> sweeps = new LinkedHashSet<>();
 
@@ -94,6 +94,9 @@ final class MessageScheduler {
 
     /** If a cancel's answer is lost, the query that follows frees its place. */
     private final Set<ChildWatch> cancelsUnanswered = new HashSet<>();
+
+    /** No page follows another while a query waits. Lists are read all day, and could use up a low limit. */
+    private boolean pagesTurn = true;
 
     private boolean sideQueriesTurn = true;
     private int cancelsInARow;
@@ -158,13 +161,14 @@ final class MessageScheduler {
     /** Of the messages, and of the queries. */
     List<LimitShare> shares() {
         long now = time.nowNs();
-        boolean asking = !urgent.isEmpty()
-                || !sideQueries.isEmpty()
-                || (!stuck.isEmpty() && stuckQueries.has(0, now))
-                || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
+        boolean asking = queriesWait(now) || pages.values().stream().anyMatch(page -> now - page.urgentFromNs >= 0);
         return List.of(
                 new LimitShare(messages, KEPT_FROM_SWEEPS, !cancels.isEmpty(), now),
                 new LimitShare(queries, asking ? 0 : LimitShare.NOTHING_KEPT, asking, now));
+    }
+
+    private boolean queriesWait(long now) {
+        return !urgent.isEmpty() || !sideQueries.isEmpty() || (!stuck.isEmpty() && stuckQueries.has(0, now));
     }
 
     /** What this shard can count on when it is the only one that is pressed. */
@@ -242,7 +246,8 @@ final class MessageScheduler {
 
     /** A reader whose request is still waiting keeps that one. */
     void page(Object reader, boolean urgently, Runnable send) {
-        long patienceNs = Math.max(PAGE_PATIENCE_NS, (long) (QUERIES_PER_PATIENT_PAGE * 1e9 / queries.perSec()));
+        long patienceNs =
+                Math.max(PAGE_PATIENCE_NS, (long) (QUERIES_PER_PATIENT_PAGE * costs.reads() * 1e9 / queries.perSec()));
         pages.putIfAbsent(reader, new Page(send, time.nowNs() + (urgently ? 0 : patienceNs)));
         pump();
     }
@@ -277,7 +282,11 @@ final class MessageScheduler {
     void ask(ChildWatch watch) {
         sweeps.remove(watch);
         if (!waitsToAsk(watch)) {
-            (watch.stuck() ? stuck : urgent).add(watch);
+            if (watch.stuck()) {
+                stuck.add(watch);
+            } else {
+                urgent.add(watch);
+            }
         }
         pump();
     }
@@ -330,10 +339,10 @@ final class MessageScheduler {
         }
         while (!stuck.isEmpty() && stuckQueries.has(0, now) && takeQuery(false, KEPT_FOR_CANCELS, now)) {
             stuckQueries.take();
-            askFirst(stuck, true);
+            askAbout(first(stuck), true);
         }
         while (!sweeps.isEmpty() && takeSpareQuery()) {
-            askFirst(sweeps, false);
+            askAbout(first(sweeps), false);
         }
         boolean idle = cancels.isEmpty()
                 && strayCancels.isEmpty()
@@ -390,28 +399,35 @@ final class MessageScheduler {
 
     /** Sends one page's request or one query that something waits for, if it can while leaving that share of the burst. */
     private boolean askPressing(double kept, long now) {
-        for (Map.Entry<Object, Page> each : pages.entrySet()) {
-            Page page = each.getValue();
-            if (now - page.urgentFromNs >= 0 ? takeQuery(false, kept, now) : takeSpareQuery()) {
-                pages.remove(each.getKey());
-                page.send.run();
-                return true;
-            }
-        }
-        if ((sideQueries.isEmpty() && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
+        if ((pagesTurn || !queriesWait(now)) && askForPage(kept, now)) {
+            return true;
+        } else if ((sideQueries.isEmpty() && urgent.isEmpty()) || !takeQuery(false, kept, now)) {
             return false;
         } else if (!sideQueries.isEmpty() && (sideQueriesTurn || urgent.isEmpty())) {
             sideQueriesTurn = false;
             first(sideQueries.values()).run();
         } else {
-            askFirst(urgent, false);
+            askAbout(urgent.takeNext(), false);
         }
         return true;
     }
 
-    private void askFirst(Set<ChildWatch> waiting, boolean ofStuckShare) {
+    private boolean askForPage(double kept, long now) {
+        for (Map.Entry<Object, Page> each : pages.entrySet()) {
+            Page page = each.getValue();
+            if (now - page.urgentFromNs >= 0 ? takeQuery(false, kept, now) : takeSpareQuery()) {
+                pagesTurn = false;
+                pages.remove(each.getKey());
+                page.send.run();
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void askAbout(ChildWatch watch, boolean ofStuckShare) {
         sideQueriesTurn = true;
-        sendQuery.send(first(waiting), ofStuckShare);
+        sendQuery.send(watch, ofStuckShare);
     }
 
     /** Spends one of the stuck children's queries, if they have one left. */
@@ -425,7 +441,8 @@ final class MessageScheduler {
 
     /** Spends a query, if one is left that nothing more urgent could need. */
     boolean takeSpareQuery() {
-        return takeQuery(true, KEPT_FROM_SWEEPS, time.nowNs());
+        // A low limit's burst is a single query, so the share that is kept of it is nothing.
+        return !queriesWait(time.nowNs()) && takeQuery(true, KEPT_FROM_SWEEPS, time.nowNs());
     }
 
     private boolean takeQuery(boolean sweep, double messagesKept, long now) {
@@ -443,6 +460,7 @@ final class MessageScheduler {
             takeMessage(costs.query());
             queries.take(costs.reads());
             cancelsInARow = 0;
+            pagesTurn = true;
         }
         return room;
     }

@@ -13,6 +13,7 @@ import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +42,9 @@ public final class KalshiFeed implements FeedSession {
     private final Map<String, MarketBook> books = new HashMap<>();
     private final Deque<MarketBook> inTurn = new ArrayDeque<>();
     private final Set<MarketBook> toRead = new LinkedHashSet<>();
+
+    /** Those of them that are read only because it is their turn. */
+    private final Set<MarketBook> routine = new HashSet<>();
 
     /** Only the latest poll is heard, so that a late answer cannot undo a newer one. */
     private long polls;
@@ -73,7 +77,7 @@ public final class KalshiFeed implements FeedSession {
         new TreeMap<>(symbolsByKey).forEach((key, ticker) -> {
             MarketBook book = books.computeIfAbsent(ticker, this::newBook);
             book.rekey(key);
-            toRead.add(book);
+            needsReading(book);
         });
         readMarkets();
     }
@@ -115,14 +119,24 @@ public final class KalshiFeed implements FeedSession {
             }
         });
         for (int i = 0; i < inTurn.size() && toRead.size() < TICKERS_PER_READ; i++) {
-            toRead.add(inTurn.element());
+            if (toRead.add(inTurn.element())) {
+                routine.add(inTurn.element());
+            }
             inTurn.add(inTurn.remove());
         }
         readMarkets();
         loop.schedule(POLL_NS, this::poll);
     }
 
-    /** No order goes to a market until it has been read, so a slow read is soon repeated. After a refusal the next poll tries again. */
+    private void needsReading(MarketBook book) {
+        toRead.add(book);
+        routine.remove(book);
+    }
+
+    /**
+     * No order goes to a market until it has been read, so a slow read is soon repeated. A routine one, or one that is
+     * refused, waits for the next poll: the rest of the venue's limit belongs to the queries.
+     */
     private void readMarkets() {
         if (closed || reading || toRead.isEmpty()) {
             return;
@@ -131,7 +145,9 @@ public final class KalshiFeed implements FeedSession {
         long read = ++lastRead;
         Loop.Timer again = loop.schedule(READ_AGAIN_NS, () -> {
             reading = false;
-            readMarkets();
+            if (toRead.size() > routine.size()) {
+                readMarkets();
+            }
         });
         List<MarketBook> batch = toRead.stream().limit(TICKERS_PER_READ).toList();
         String tickers = batch.stream().map(book -> book.ticker).collect(Collectors.joining(","));
@@ -159,6 +175,7 @@ public final class KalshiFeed implements FeedSession {
         for (MarketBook book : batch) {
             KalshiMarket market = markets.get(book.ticker);
             toRead.remove(book);
+            routine.remove(book);
             book.describe(market);
             if (market != null && market.state() == SymbolState.OPEN && !book.subscribed) {
                 book.subscribed = true;
@@ -192,7 +209,7 @@ public final class KalshiFeed implements FeedSession {
             } else if (book != null && type.equals("orderbook_delta")) {
                 changed(book, body);
             } else if (book != null && type.equals("market_lifecycle_v2")) {
-                toRead.add(book);
+                needsReading(book);
                 readMarkets();
             }
         }
