@@ -81,7 +81,7 @@ final class InvariantChecker {
     private final Scenario scenario;
     private final Set<String> submitted = new HashSet<>();
     private final Set<String> submittedUnderKill = new HashSet<>();
-    private boolean ordersExpire;
+    private long retentionMillis = Long.MAX_VALUE;
     private boolean stopIsRight;
     private boolean tradersLeft;
     private @Nullable Kill kill;
@@ -102,12 +102,12 @@ final class InvariantChecker {
     }
 
     /** Call it once every archive has been inspected whole. From then on they may lack orders. */
-    void retentionLowered() {
-        ordersExpire = true;
+    void retentionLowered(long toMillis) {
+        retentionMillis = toMillis;
     }
 
     boolean ordersExpire() {
-        return ordersExpire;
+        return retentionMillis != Long.MAX_VALUE;
     }
 
     /** A vouch stops the desk for lost history, whether or not any was lost. It excuses no earlier stop. */
@@ -166,6 +166,15 @@ final class InvariantChecker {
         heard(read);
     }
 
+    /** An order may be unknown only once it has been finished for longer than the retention. */
+    void readRefused(Order heardBefore, Refusal refusal, long nowMicros) {
+        Order newest = newestHeard.getOrDefault(heardBefore.id(), heardBefore);
+        boolean removable = newest.isFinal() && (nowMicros - newest.updatedAtMicros()) / 1_000 > retentionMillis;
+        if (!removable || refusal.kind() != Refusal.Kind.NOT_FOUND) {
+            denied("read-went-back", heardBefore, refusal);
+        }
+    }
+
     /** A router may be unable to answer about an order that it has acknowledged, but may never deny it. */
     void denied(String kind, Order order, Refusal refusal) {
         if (refusal.kind() != Refusal.Kind.UNAVAILABLE
@@ -202,7 +211,7 @@ final class InvariantChecker {
             stored.addAll(page);
         }
         List<Order> history = histories.computeIfAbsent(folder, unused -> new ArrayList<>());
-        if (ordersExpire && !history.isEmpty()) {
+        if (ordersExpire() && !history.isEmpty()) {
             long known = history.get(history.size() - 1).version();
             stored.stream()
                     .filter(order -> order.version() <= known && !history.contains(order))

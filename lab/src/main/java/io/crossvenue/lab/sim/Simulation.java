@@ -116,7 +116,7 @@ public final class Simulation {
         long retentionMillis = quiesced ? rareFaults.perhapsLowerRetention() : 0;
         boolean aged = retentionMillis > 0;
         if (aged) {
-            checker.retentionLowered();
+            checker.retentionLowered(retentionMillis);
             quiesceAndInspect();
             world.runFor(AGEING);
             rareFaults.emptyADisk();

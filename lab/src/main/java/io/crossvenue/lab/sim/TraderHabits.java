@@ -203,7 +203,7 @@ final class TraderHabits implements FrontDialer.Habits {
         soon(channel -> channel.call(
                 front -> front.order(SimCluster.trader(heard.key().trader()), new OrderRef.ById(heard.id())),
                 read -> checker.read(heard, read),
-                refusal -> checker.denied("read-went-back", heard, refusal)));
+                refusal -> checker.readRefused(heard, refusal, world.wallMicros())));
     }
 
     /** Ten times a second. */
