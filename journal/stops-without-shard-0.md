@@ -18,3 +18,6 @@ Shard 0 never refuses a stop that a shard has taken. Two operators who revoke ea
 
 **Keys need the desk.** A router that started during the outage had no desk, so other shards' leaders now send theirs, 250 ms behind shard 0's replicas. A router can thereby get revisions that a restored shard 0 has lost,
 without shard 0 hearing of it. So it then dials shard 0 again, which starts the repair.
+
+**A false alarm.** Campaign seed 72001436 said at `bc576656` that a kill with the rescue key was lost. Shard 0 had saved it. The simulated operator then lifted the desk's switch, as it had meant to since a kill of its own during the traffic.
+The stories after trading now wait for that lift, and a lift that never ends fails the seed.

@@ -16,4 +16,4 @@ The named shard dials at once, and the others hold back. Any child that is in fl
 **What stays.** A cancel still waits for its turn, and a shard whose children only rest hears of their fills when it next has a session. A venue that cancels on disconnect ends a lender's children.
 A venue that lowers its limit below the sessions in use, and drops none, looks like a changed password, so it still takes a kill.
 
-**Tests.** `FewSessionsTest`. `ScarceSessions` now also kills one trader, which leaves the other shards trading.
+**Tests.** `FewSessionsTest`. `ScarceSessions` now also kills each trader in place of the venue, so the other shards still count as trading.

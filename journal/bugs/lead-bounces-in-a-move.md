@@ -17,5 +17,13 @@ With both followers cut off from the venue, `CrashInAMoveTest` saw 96 elections 
 
 The leaver reports the stage `INDISPENSABLE`, whether it leads or follows. The move says what it waits for, and other shards take their steps meanwhile. To move it all the same, an operator stops the leaver.
 
-The seed's move still waited, and rightly, since the other routers had no feed. A real router refuses a file that needs more feeds than the account has, which the simulator does not check.
-So `SetupGenerator` no longer limits the feeds in a seed that may add routers.
+## Fewer feeds than routers
+
+The seed's move still waited, and rightly, since the other routers had no feed. We first stopped the campaign from limiting feeds in a seed that adds routers, because a router refuses a file that needs too many.
+That was wrong: the file need not state the limit. The draw is back. Of about 50 such seeds from 83000000 on, 83000823, 83001064 and 83002792 had a move that waited for good.
+
+| Option | Verdict |
+|---|---|
+| End the move anyway | Not built. The shard would trade nowhere. |
+| Routers lend or relay feeds to each other | Not built. It is a second queue of turns, for a shortage that delays no cancel: those need no feed. |
+| **The move says to check the number of feeds** | Chosen. The simulated operator asks the venues for more only if it reads that, and only 15 s after the faults have ended. The move must then end within the usual time. |

@@ -253,6 +253,10 @@ public final class Venue {
         gateway.stall(inForce.has(VenueEvent.Stall.class));
         feed.halt(inForce.halted());
         feed.freeze(inForce.has(VenueEvent.FeedFreeze.class));
+        Integer sessions = inForce.settings().sessions();
+        if (sessions != null && !sessions.equals(context.config().venue().sessions())) {
+            feed.allowAtLeast(sessions);
+        }
         recordState();
         market.wake();
     }

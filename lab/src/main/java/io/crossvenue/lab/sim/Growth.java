@@ -1,11 +1,14 @@
 package io.crossvenue.lab.sim;
 
+import io.crossvenue.lab.scenario.Scenario;
 import io.crossvenue.lab.scenario.ScenarioEvent;
 import io.crossvenue.replication.Placement;
 import io.crossvenue.replication.ShardPlacement;
 import io.crossvenue.replication.placement.PlacementKeeper;
 import io.crossvenue.replication.placement.PlacementKeeper.Progress;
 import io.crossvenue.replication.placement.PlacementPlanner;
+import io.crossvenue.venue.config.SettingsChange;
+import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Machine;
 import io.crossvenue.virtual.Storage;
 import io.crossvenue.virtual.World;
@@ -14,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -50,10 +54,15 @@ final class Growth {
 
     private static final long DOWN_NS = 1_000 * MILLIS;
 
+    /** How long a shortage of feeds outlasts the faults. */
+    private static final long SHORTAGE_NS = 15_000 * MILLIS;
+
+    private static final String FEEDS_ADVICE = "allows a feed for every router";
     private static final Pattern RESTART = Pattern.compile("router ([0-9]+) to be restarted");
 
     private final World world;
     private final SimCluster cluster;
+    private final Scenario scenario;
     private final Consumer<String> story;
     private final RandomGenerator random;
     private final RandomGenerator aim;
@@ -62,26 +71,21 @@ final class Growth {
     private List<String> waitingFor = List.of();
     private long startNs;
     private long faultsEndNs;
+    private int feedsAskedFor;
     private boolean asking;
     private boolean watching;
     private boolean gone;
     private List<Long> epochs = List.of();
 
-    Growth(World world, SimCluster cluster, long seed, Consumer<String> story) {
+    Growth(World world, SimCluster cluster, Scenario scenario, Consumer<String> story) {
+        long seed = scenario.seed();
+        this.scenario = scenario;
         this.world = world;
         this.cluster = cluster;
         this.story = story;
         // Not the world's, whose later draws would all change.
-        random = drawsOf(seed);
+        random = new SplittableRandom(seed ^ "growth".hashCode()).split();
         aim = new SplittableRandom(seed ^ "steps".hashCode()).split();
-    }
-
-    static boolean isDrawnBy(long seed) {
-        return drawsOf(seed).nextDouble() < SHARE_OF_SEEDS;
-    }
-
-    private static RandomGenerator drawsOf(long seed) {
-        return new SplittableRandom(seed ^ "growth".hashCode()).split();
     }
 
     /** Call it when the traffic starts. */
@@ -197,6 +201,24 @@ final class Growth {
         Matcher restart = RESTART.matcher(waitingFor.toString());
         if (!gone && restart.find() && random.nextInt(4) == 0) {
             cluster.routers.get(Integer.parseInt(restart.group(1))).kill().run();
+        }
+        if (waitingFor.toString().contains(FEEDS_ADVICE)
+                && world.nowNs() > faultsEndNs + SHORTAGE_NS
+                && feedsAskedFor < cluster.routers.size()) {
+            askForFeeds();
+        }
+    }
+
+    /** The desk's file need not state a venue's limit, so routers can be added beyond it. */
+    private void askForFeeds() {
+        feedsAskedFor = cluster.routers.size();
+        for (String venue : scenario.venueNames()) {
+            Integer allowed =
+                    Objects.requireNonNull(scenario.venues().get(venue)).sessions();
+            if (allowed != null && allowed < feedsAskedFor) {
+                story.accept("For a move that waits: feeds raised to " + feedsAskedFor + " at " + venue);
+                cluster.play(venue, new VenueEvent.SetSettings(SettingsChange.ofSessions(feedsAskedFor), null));
+            }
         }
     }
 

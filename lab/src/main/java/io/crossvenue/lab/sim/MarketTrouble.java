@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A campaign's faults that leave the routers' machines alone: events at venues, and an operator's kill switches. */
 final class MarketTrouble {
@@ -23,7 +24,7 @@ final class MarketTrouble {
     private final InvariantChecker checker;
     private final RandomGenerator random;
     private boolean switched;
-    private boolean holdsTheDesk;
+    private @Nullable Kill held;
     private boolean lifting;
 
     MarketTrouble(Loop desk, SimCluster cluster, Scenario scenario, InvariantChecker checker, RandomGenerator random) {
@@ -70,13 +71,13 @@ final class MarketTrouble {
             case 2 -> new Kill(Kill.Scope.CONTRACT, anyContract());
             default -> new Kill(Kill.Scope.VENUE, anyVenue());
         };
-        holdsTheDesk = kill.equals(Kill.DESK);
+        held = kill;
         story.accept(kill.describe() + " for " + forNs / 1_000_000 + " ms");
         insist(new DeskChange.SetKill(kill, true), () -> {
             checker.killSwitch(kill);
             desk.schedule(forNs, () -> {
                 checker.killSwitch(null);
-                insist(new DeskChange.SetKill(kill, false), () -> holdsTheDesk = false);
+                insist(new DeskChange.SetKill(kill, false), () -> held = null);
             });
         });
     }
@@ -90,12 +91,17 @@ final class MarketTrouble {
         Incarnation asked =
                 cluster.routers.get(random.nextInt(cluster.routers.size())).running();
         if (!lifting
-                && !holdsTheDesk
+                && !Kill.DESK.equals(held)
                 && asked != null
                 && asked.front.desk().kills().contains(Kill.DESK)) {
             lifting = true;
             insist(new DeskChange.SetKill(Kill.DESK, false), () -> lifting = false);
         }
+    }
+
+    /** Whether the operator has yet to turn a switch off, which would also undo a kill that was made meanwhile. */
+    boolean owesALift() {
+        return held != null || lifting;
     }
 
     private void insist(DeskChange change, Runnable then) {

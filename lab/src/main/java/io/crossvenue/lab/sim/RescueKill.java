@@ -21,7 +21,7 @@ final class RescueKill {
         KILL_WITH_NO_KEY_CONFIRMED
     }
 
-    private static final double SHARE_OF_SEEDS = 0.4;
+    private static final double SHARE_OF_SEEDS = 0.46;
     private static final Duration ANSWERED_WITHIN = Duration.ofSeconds(6);
 
     private final AfterTrading after;
@@ -80,8 +80,8 @@ final class RescueKill {
                 after.desk(),
                 cluster.leader(shard),
                 front -> front.change(DeskStop.RESCUER, new DeskChange.SetKill(Kill.DESK, true)),
-                changed -> {},
-                why -> {});
+                changed -> after.tell("the kill is saved"),
+                why -> after.tell("the kill is answered with " + why));
         after.world().runFor(ANSWERED_WITHIN);
         if (!after.eventually(() -> cluster.venues.restingAt(venue) == 0)) {
             violations.add("kill-switch-ignored", "a child of shard " + shard + " outlived a kill with the rescue key");

@@ -8,6 +8,7 @@ import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venue.config.VenueEvent;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /**
  * After trading, some seeds have a venue lower the account's sessions to fewer than the shards, while children rest there.
@@ -23,8 +24,8 @@ final class ScarceSessions {
 
     private static final double SHARE_OF_SEEDS = 0.15;
 
-    /** The other shards then go on trading at the venue, as they do when a trader cancels. */
-    private static final double SHARE_THAT_KILL_A_TRADER = 0.1;
+    /** The venue then stays open for trading, as it does when a trader cancels. */
+    private static final double SHARE_THAT_KILL_TRADERS = 0.1;
 
     private final AfterTrading after;
     private final SimCluster cluster;
@@ -40,20 +41,19 @@ final class ScarceSessions {
     boolean perhapsStrike(Violations violations) {
         int shards = cluster.membership().shards();
         double draw = random.nextDouble();
-        boolean drawn = shards > 1 && draw < SHARE_OF_SEEDS + SHARE_THAT_KILL_A_TRADER;
+        boolean drawn = shards > 1 && draw < SHARE_OF_SEEDS + SHARE_THAT_KILL_TRADERS;
         if (drawn) {
             strike(shards, draw >= SHARE_OF_SEEDS, violations);
         }
         return drawn;
     }
 
-    private void strike(int shards, boolean killsTrader, Violations violations) {
+    private void strike(int shards, boolean killsTraders, Violations violations) {
         String venue = after.anyVenue(random);
         int sessions = random.nextInt(1, shards);
         boolean powerCut = random.nextBoolean();
         Happening kind = powerCut ? Happening.POWER_CUT_WITH_TOO_FEW_SESSIONS : Happening.TOO_FEW_SESSIONS;
         String shortage = sessions + " of " + shards + " sessions at " + venue;
-        long othersChildren = killsTrader ? cluster.venues.restingAt(venue) : 0;
         after.restOn(venue, "scarce-before", contract -> true);
         if (cluster.venues.restingAt(venue) > 0) {
             after.world().count(kind);
@@ -71,8 +71,13 @@ final class ScarceSessions {
         }
         after.restOn(venue, "scarce-after", contract -> true);
         Kill wide = random.nextBoolean() ? Kill.DESK : new Kill(Kill.Scope.VENUE, venue);
-        insistOn(killsTrader ? new Kill(Kill.Scope.TRADER, Scenario.traderName(0)) : wide);
-        if (!after.eventually(() -> cluster.venues.restingAt(venue) <= othersChildren)) {
+        if (killsTraders) {
+            IntStream.range(0, after.scenario().traders())
+                    .forEach(trader -> insistOn(new Kill(Kill.Scope.TRADER, Scenario.traderName(trader))));
+        } else {
+            insistOn(wide);
+        }
+        if (!after.eventually(() -> cluster.venues.restingAt(venue) == 0)) {
             violations.add("kill-switch-ignored", "a child still rests, with " + shortage);
         }
     }

@@ -61,8 +61,7 @@ public final class SetupGenerator {
                 sets.add("cluster.zones=3");
             }
             // Each router needs a feed and each shard a session, so a dead router's connection takes the last place.
-            // A real router refuses to be added to such a cluster.
-            if (new SplittableRandom(seed ^ "sessions".hashCode()).nextInt(8) == 0 && !Growth.isDrawnBy(seed)) {
+            if (new SplittableRandom(seed ^ "sessions".hashCode()).nextInt(8) == 0) {
                 base.venueNames().forEach(name -> sets.add("venues." + name + ".sessions=" + cluster[0]));
             }
         }

@@ -69,7 +69,7 @@ final class SimCluster implements Timetable.Stage {
         membership = new Membership(0, peers, shape.shards(), shape.replicasOfEachShard(), shape.founders());
         placement = PlacementPlanner.first(membership, zones()).orElseGet(membership::firstPlacement);
         slowness = new Slowness(shape);
-        growth = new Growth(world, this, scenario.seed(), story);
+        growth = new Growth(world, this, scenario, story);
         String identity = Replication.newIdentity(new SplittableRandom(scenario.seed()));
         for (int id = 0; id < peers.size(); id++) {
             routers.add(create(identity, memberAt(id, peers.get(id).host())));

@@ -52,6 +52,7 @@ public final class Simulation {
     private final Loop desk;
     private final MoneyEvents money;
     private final FaultRecord faults;
+    private BooleanSupplier operatorIsDone = () -> true;
 
     private Simulation(Setup setup) {
         this.setup = setup;
@@ -135,7 +136,9 @@ public final class Simulation {
             restore.perhapsRestore(found);
         } else if (quiesced && setup.varied()) {
             AfterTrading after = new AfterTrading(world, desk, cluster, setup.scenario(), story::add);
-            if (!new ScarceSessions(after).perhapsStrike(found)) {
+            if (!after.eventually(operatorIsDone)) {
+                found.add("not-recovered", "the operator could not turn a kill switch off");
+            } else if (!new ScarceSessions(after).perhapsStrike(found)) {
                 new RescueKill(after).perhapsStrike(found);
             }
         }
@@ -174,6 +177,7 @@ public final class Simulation {
         new Timetable(scenario, desk, startMicros, cluster).start();
         if (setup.varied()) {
             MarketTrouble market = new MarketTrouble(desk, cluster, scenario, checker, world.newRandom());
+            operatorIsDone = () -> !market.owesALift();
             new FaultInjector(world, cluster, market, scenario, story::add).start();
             new Vouch(world, cluster, checker, market, scenario.seed(), story::add)
                     .perhapsVouch(scenario.endMicros() * 1_000);

@@ -88,7 +88,8 @@ class CrashInAMoveTest {
 
     private void assertTheMoveWaitsUntilAnotherReachesThem(Routers.Node leaver) {
         assertThat(routers.result(leaver.router.placementKeeper().progress()).waitingFor())
-                .containsExactly("another replica to reach the venues as well as router " + leaver.id + " does");
+                .containsExactly("another replica to reach the venues as well as router " + leaver.id
+                        + " does; check their links, and that each venue allows a feed for every router");
         assertThat(routers.trade("meanwhile", 1).filled()).isEqualTo(1_00);
 
         routers.world.healAll();

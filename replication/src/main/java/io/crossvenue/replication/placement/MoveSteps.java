@@ -99,7 +99,8 @@ record MoveSteps(Placement placement, Reports reports) {
             return Optional.of("routers " + late + " to be ready");
         }
         return stage(shard, leaver(shard)) == Stage.INDISPENSABLE
-                ? Optional.of("another replica to reach the venues as well as router " + leaver(shard) + " does")
+                ? Optional.of("another replica to reach the venues as well as router " + leaver(shard)
+                        + " does; check their links, and that each venue allows a feed for every router")
                 : Optional.empty();
     }
 

@@ -127,6 +127,10 @@ public final class Feed implements BookSide.Watcher {
         }
     }
 
+    public void allowAtLeast(int feeds) {
+        serverLoop.execute(() -> server.allowAtLeast(feeds));
+    }
+
     public void freeze(boolean frozen) {
         serverLoop.execute(() -> server.freeze(frozen));
     }

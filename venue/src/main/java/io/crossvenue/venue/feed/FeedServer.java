@@ -18,7 +18,7 @@ final class FeedServer implements Subscriber.Registry {
     private final @Nullable Route[] routes;
     private final IdentityHashMap<Subscriber, IntHashSet> contracts = new IdentityHashMap<>();
     private final List<Subscriber> skipping = new ArrayList<>();
-    private final int subscribersMax;
+    private int subscribersMax;
     private boolean frozen;
 
     FeedServer(Feed feed, int contracts, @Nullable Integer sessions) {
@@ -48,6 +48,10 @@ final class FeedServer implements Subscriber.Registry {
         skipping.remove(subscriber);
         Objects.requireNonNullElseGet(contracts.remove(subscriber), IntHashSet::new)
                 .forEachInt(contract -> unroute(contract, route -> route.subscriber.equals(subscriber)));
+    }
+
+    void allowAtLeast(int feeds) {
+        subscribersMax = Math.max(subscribersMax, feeds);
     }
 
     void freeze(boolean now) {
