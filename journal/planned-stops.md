@@ -71,3 +71,6 @@ These are one run each on 12 cores, at 50 orders a second beside 1,000 resting o
 |---|--:|--:|
 | With `crossvenue-rebooting` | 1.8 s | 882 of 933. The load fills and cancels some all the time, and we did not trace the 51. |
 | With no sign of a reboot | None in 45 s, until a vouch | 0 of 911 |
+
+We traced every order in a second run with the file, at `bc576656`. The first order was taken after 1.9 s, and the audit was clean.
+Of the 1,057 `gtc` orders from before the reboot, 846 were working, 145 had filled, and 66 had been cancelled by their traders. None ended in any other way.

@@ -17,3 +17,12 @@ The named shard dials at once, and the others hold back. Any child that is in fl
 A venue that lowers its limit below the sessions in use, and drops none, looks like a changed password, so it still takes a kill.
 
 **Tests.** `FewSessionsTest`. `ScarceSessions` now also kills each trader in place of the venue, so the other shards still count as trading.
+
+**On real processes.** Three routers with four shards ran once on 12 cores, at `bc576656`. In each round a venue lowered its sessions and dropped them all, with 48 to 68 children resting. The venue's own count then fell to none.
+
+| Sessions | What ended the orders | Until the last child was gone, s |
+|--:|---|--:|
+| 3 | Their trader's cancels | 4.7 |
+| 1 | The same | 17.8 |
+| 2 | A kill of the trader | 11.1 |
+| 1 | A kill of the desk, in three rounds | 17.4, 17.8, 17.8 |
