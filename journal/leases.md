@@ -26,6 +26,31 @@ A front waits 1.5 s for a shard that has no leader. A bot that waits for each an
 An engine cannot see that its FIX renewals fail, since its router still answers its heartbeats. A router that was cut off sent it away after 11.3 s, by when the others would have lapsed a lease of 10 s.
 So a session with a lease now leaves after a third of the lease. It stays through an election, because a router that reaches most replicas is as good as any other.
 
+## Many short stalls
+
+[The promise check](promise-check-of-0.5.0.md) saw lapses up to 8.6 s late on routers that were short of CPU. The first guess was that lapses queue behind new orders. They do not: only submits queue, and a lapse hurries its entry.
+Logging the gaps between confirmations showed the cause. In a cold start on two cores, three shards had 44 gaps of 200 to 660 ms. Each stopped the clock, so a lease was late by their sum.
+
+| Option | Verdict |
+|---|---|
+| Count all time, and wait one more confirmation | Not built. A bot whose TLS handshake waits for a stalled router cannot send its renewal at all. |
+| Let every gap count for a second | Not built. One stall would lapse the shortest lease. |
+| A gap counts for up to a quarter of each lease's own length | Chosen. That is one renewal of a bot that follows the manual. A lease's last 200 ms still run by `ServedTime`, so renewals that waited are read first. |
+
+Three real routers with three shards on twelve cores were all stopped for 450 ms in every 700, for 50 s. Each cell is the median and the worst of 60 lapses, in ms from the lease being due until its order was final.
+
+| Lease | Before | After |
+|---|--:|--:|
+| 1 s | 1,104 and 1,165 | 1,086 and 1,155 |
+| 2 s | 1,613 and 2,070 | 814 and 902 |
+| 3 s | 2,636 and 2,688 | 514 and 604 |
+| 5 s | 4,163 and 4,685 | 638 and 688 |
+
+In a cold start of the whole cluster on two cores, the worst for those four lengths were 1.9, 2.2, 2.9 and 2.3 s before, and 1.9, 0.8, 0.3 and 0.4 s after.
+With the stops on those two cores, and builds beside them, they were 11 to 15 s before and 5 to 13 s after. Each case ran once. No bot that kept trying lost an order in any of them.
+
+**Stalls that outlast a quarter of a lease still delay its lapse.** During one, a live bot and a dead one look alike, so one of the two promises must give way.
+
 ## Keeping the log small
 
 A renewal with the same length logs nothing. One with a new length does, so a trader may make only 200 of those a second. Keeping a new length in memory alone was no option, because the next leader could lapse the lease by the old, shorter one.

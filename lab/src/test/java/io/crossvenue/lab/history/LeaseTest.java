@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A bot with the shortest lease, on real routers. What rests at the venue is the judge. */
@@ -146,11 +147,52 @@ class LeaseTest {
         renew();
         routers.runFor(300);
 
-        routers.nodes.forEach(node -> node.host.pause());
-        routers.runFor(millis);
-        routers.nodes.forEach(node -> node.host.resume());
+        stallAll(millis);
         routers.runFor(200);
         keepTrying(5_000);
+
+        assertThat(routers.order("quote").stop()).isNull();
+    }
+
+    /** As on a host that is short of CPU. Each row is the lease, how long the routers stall, and how long they then run. */
+    @ParameterizedTest
+    @CsvSource({"2000, 400, 50", "3000, 650, 100", "20000, 450, 50"})
+    void routersThatKeepStallingKeepALiveBotsOrdersAndCancelADeadOnesWithinASecond(
+            int ttlMillis, int stallMillis, int runMillis) {
+        Lease lease = new Lease(LEASE.id(), ttlMillis);
+        int turnMillis = stallMillis + runMillis;
+        quote();
+        for (int passed = 0; passed < 3 * ttlMillis; passed += turnMillis) {
+            if (passed % (ttlMillis / 4) < turnMillis) {
+                renewOnNextRouter(lease);
+            }
+            routers.runFor(runMillis);
+            stallAll(stallMillis);
+        }
+
+        renewOnNextRouter(lease);
+        int silentMillis = runMillis;
+        routers.runFor(runMillis);
+        while (routers.liveAtVenue() > 0 && silentMillis < 10 * ttlMillis) {
+            stallAll(stallMillis);
+            routers.runFor(runMillis);
+            silentMillis += turnMillis;
+        }
+
+        assertThat(silentMillis).isBetween(ttlMillis, ttlMillis + 1_000);
+    }
+
+    @Test
+    void aStallNearALongLeasesEndLeavesTimeToReadItsRenewal() {
+        Lease lease = new Lease(LEASE.id(), 20_000);
+        quote();
+        renewOnNextRouter(lease);
+        routers.runFor(19_500);
+
+        stallAll(900);
+        routers.runFor(100);
+        renewOnNextRouter(lease);
+        routers.runFor(5_000);
 
         assertThat(routers.order("quote").stop()).isNull();
     }
@@ -232,11 +274,21 @@ class LeaseTest {
     /** Each renewal goes to the next router, whether or not that one lives, and whatever became of the last. */
     private void keepTrying(int millis) {
         for (int passed = 0; passed < millis; passed += TTL_MILLIS / 4) {
-            CompletableFuture<?> unused = routers.nodes
-                    .get(renewals++ % routers.nodes.size())
-                    .send(front -> front.renewLease(LEASE, front.now()));
+            renewOnNextRouter(LEASE);
             routers.runFor(TTL_MILLIS / 4);
         }
+    }
+
+    private void renewOnNextRouter(Lease lease) {
+        CompletableFuture<?> unused = routers.nodes
+                .get(renewals++ % routers.nodes.size())
+                .send(front -> front.renewLease(lease, front.now()));
+    }
+
+    private void stallAll(int millis) {
+        routers.nodes.forEach(node -> node.host.pause());
+        routers.runFor(millis);
+        routers.nodes.forEach(node -> node.host.resume());
     }
 
     private RefusalCode refusalOfSubmit(String id) {

@@ -42,8 +42,20 @@ public final class LeaseKeeper {
     private final Map<Lease.Id, Renewal> renewals = new LinkedHashMap<>();
     private final Map<String, TokenBucket> logged = new HashMap<>();
 
-    /** @param dueNs by the served time */
-    private record Renewal(long dueNs, ChangeDate date) {}
+    private record Renewal(Timer timer, ChangeDate date) {}
+
+    /** It began at a real time, and is due at a served time. */
+    private record Timer(long beganNs, long lengthNs, long dueNs) {
+        /**
+         * A bot renews four times in a lease, so it can spare a quarter for each stall. If stalls cost nothing, a leader with
+         * many short ones would keep a dead bot's orders for their sum. Time is always left to read the renewals that waited.
+         */
+        Timer afterStall(long stoodStillNs, long realNowNs, long servedNowNs) {
+            long missedNs = Math.min(stoodStillNs, realNowNs - beganNs);
+            long spareNs = Math.min(lengthNs / 4, dueNs - servedNowNs) - ServedTime.GAP_MAX_NS;
+            return new Timer(beganNs, lengthNs, dueNs - Math.max(0, Math.min(missedNs, spareNs)));
+        }
+    }
 
     public LeaseKeeper(
             RouterContext context,
@@ -63,9 +75,9 @@ public final class LeaseKeeper {
         handlers.on(Call.RenewLease.class, (caller, call) -> renew(caller, call.lease()));
         handlers.on(Call.ProlongLease.class, (caller, call) -> prolong(caller, call.lease()));
         for (Lease lease : leases().all()) {
-            renewals.put(
-                    lease.id(),
-                    new Renewal(served.nowNs() + lease.ttlMillis() * Time.MILLIS + TAKEOVER_NS, ChangeDate.NONE));
+            long lengthNs = lease.ttlMillis() * Time.MILLIS;
+            Timer whole = new Timer(term.nowNs(), lengthNs, served.nowNs() + lengthNs + TAKEOVER_NS);
+            renewals.put(lease.id(), new Renewal(whole, ChangeDate.NONE));
         }
         look();
     }
@@ -73,9 +85,9 @@ public final class LeaseKeeper {
     private void renew(Caller caller, Lease lease) {
         LastWord lastWord = context.lastWord(caller);
         lastWord.checkAge();
-        long dueNs = dueNs(lease, lastWord);
+        Timer timer = timer(lease, lastWord);
         Renewal last = renewals.get(lease.id());
-        if (last != null && last.dueNs <= served.nowNs()) {
+        if (last != null && last.timer.dueNs <= served.nowNs()) {
             lapse(lease.id());
         }
         boolean unchanged = lease.equals(leases().get(lease.id()));
@@ -84,10 +96,10 @@ public final class LeaseKeeper {
             requireRate(lease.id().trader());
             term.leader.propose(new CancelCommand.PutLease(lease));
         }
-        if (!unchanged || last == null || dueNs >= last.dueNs) {
-            renewals.put(lease.id(), new Renewal(dueNs, lastWord.date()));
+        if (!unchanged || last == null || timer.dueNs >= last.timer.dueNs) {
+            renewals.put(lease.id(), new Renewal(timer, lastWord.date()));
         } else if (lastWord.date().latestMicros() > last.date.latestMicros()) {
-            renewals.put(lease.id(), new Renewal(last.dueNs, lastWord.date()));
+            renewals.put(lease.id(), new Renewal(last.timer, lastWord.date()));
         }
 
         Notice saved = new Notice.Saved(caller.id());
@@ -102,9 +114,9 @@ public final class LeaseKeeper {
     private void prolong(Caller caller, Lease.Id id) {
         Lease lease = leases().get(id);
         Renewal last = renewals.get(id);
-        if (lease != null && last != null && last.dueNs > served.nowNs()) {
-            long dueNs = dueNs(lease, context.lastWord(caller));
-            renewals.put(id, new Renewal(Math.max(dueNs, last.dueNs), last.date));
+        if (lease != null && last != null && last.timer.dueNs > served.nowNs()) {
+            Timer timer = timer(lease, context.lastWord(caller));
+            renewals.put(id, new Renewal(timer.dueNs >= last.timer.dueNs ? timer : last.timer, last.date));
         }
         caller.tell(new Notice.Saved(caller.id()));
     }
@@ -129,10 +141,14 @@ public final class LeaseKeeper {
 
     private void lapseOverdue() {
         if (takesCalls.getAsBoolean()) {
-            served.proved();
+            long stoodStillNs = served.proved();
             long nowNs = served.nowNs();
+            if (stoodStillNs > 0) {
+                renewals.replaceAll(
+                        (id, last) -> new Renewal(last.timer.afterStall(stoodStillNs, term.nowNs(), nowNs), last.date));
+            }
             renewals.entrySet().stream()
-                    .filter(each -> each.getValue().dueNs <= nowNs)
+                    .filter(each -> each.getValue().timer.dueNs <= nowNs)
                     .map(Map.Entry::getKey)
                     .toList()
                     .forEach(this::lapse);
@@ -146,16 +162,18 @@ public final class LeaseKeeper {
     }
 
     /** A renewal counts from when it was sent, since its bot may have died while it was held up. */
-    private long dueNs(Lease lease, LastWord lastWord) {
+    private Timer timer(Lease lease, LastWord lastWord) {
         long nowMicros = lastWord.nowMicros() - LastWord.TOLERANCE_MICROS;
         long earliestNs = served.before((nowMicros - lastWord.timing().wantedAtMicros()) * 1_000);
-        long latestNs = served.before((nowMicros - lastWord.date().latestMicros()) * 1_000);
-        long dueNs = latestNs + lease.ttlMillis() * Time.MILLIS;
+        long ageNs = (nowMicros - lastWord.date().latestMicros()) * 1_000;
+        long latestNs = served.before(ageNs);
+        long lengthNs = lease.ttlMillis() * Time.MILLIS;
+        long dueNs = latestNs + lengthNs;
         if (dueNs <= served.nowNs() || latestNs - earliestNs > DOUBT_MAX_NS) {
             throw new Refusal(
                     RefusalCode.HELD_UP, "the renewal was held up, and may be too old to count; send another");
         }
-        return dueNs;
+        return new Timer(term.nowNs() - ageNs, lengthNs, dueNs);
     }
 
     private Leases leases() {

@@ -14,7 +14,7 @@ import java.util.function.LongSupplier;
 final class ServedTime {
     static final long PROOF_EVERY_NS = 100 * Time.MILLIS;
 
-    /** The most that one outage can take from a lease. */
+    /** The most that this clock moves in one gap. */
     static final long GAP_MAX_NS = 2 * PROOF_EVERY_NS;
 
     private static final int RESUMES_MAX = 1_000;
@@ -37,8 +37,8 @@ final class ServedTime {
         return servedNs + Math.min(clockNs.getAsLong() - provedAtNs, GAP_MAX_NS);
     }
 
-    /** A majority has just confirmed the leader, and it is taking calls. */
-    void proved() {
+    /** A majority has just confirmed the leader, and it is taking calls. Returns how long this clock has stood still. */
+    long proved() {
         long lastNs = provedAtNs;
         servedNs = nowNs();
         provedAtNs = clockNs.getAsLong();
@@ -48,6 +48,7 @@ final class ServedTime {
                 resumes.pollFirstEntry();
             }
         }
+        return Math.max(0, provedAtNs - lastNs - GAP_MAX_NS);
     }
 
     /** What this clock showed so much real time ago. */
