@@ -5,9 +5,20 @@ import { tag } from "../ui/dom.js";
 import { count, price } from "../ui/format.js";
 import { venueParts } from "./columns.js";
 
+/** The most contracts that one order may have. A trader's own limit comes before the desk's. @param {string} [trader] */
+async function orderSizeMax(trader) {
+  const levels = trader
+    ? [
+        (await get("/v1/admin/traders")).traders.find((/** @type {{name: string}} */ each) => each.name === trader)?.limits,
+        await get("/v1/admin/limits"),
+      ]
+    : [(await get("/v1/me")).limits];
+  return levels.map((limits) => Number(limits?.orderSize)).find((size) => size > 0) ?? Infinity;
+}
+
 /**
- * Sends an immediate reduce-only order for each side that is held on some venue. Confirming twice is safe, since the
- * second order can only close what the first has left.
+ * Sends immediate reduce-only orders for each side that is held on some venue, as many as the limit on size calls for.
+ * Confirming twice is safe, since later orders can only close what earlier ones have left.
  * @param {import("./columns.js").Position} position
  * @param {() => void} onSent
  * @param {string} [trader] whose it is, if an operator closes it
@@ -30,11 +41,15 @@ export function askToClose(position, onSent, trader) {
     ],
     verb: "Close position",
     action: async (fields, onRepeat) => {
-      for (const { side, size } of legs) {
-        const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
+      const sizeMax = await orderSizeMax(trader);
+      for (const { side, size: whole } of legs) {
         const limit = String(fields.get(side)).trim();
-        const order = { clientOrderId: newId(), contract, side, size, limit, timeInForce: "ioc", reduceOnly: true, enterBy };
-        await deliver("POST", trader ? `/v1/admin/traders/${encodeURIComponent(trader)}/orders` : "/v1/orders", order, { onRepeat });
+        for (let left = whole; left > 0; left -= sizeMax) {
+          const enterBy = new Date(routers.now() + ENTER_WITHIN_MS).toISOString();
+          const size = Math.min(left, sizeMax);
+          const order = { clientOrderId: newId(), contract, side, size, limit, timeInForce: "ioc", reduceOnly: true, enterBy };
+          await deliver("POST", trader ? `/v1/admin/traders/${encodeURIComponent(trader)}/orders` : "/v1/orders", order, { onRepeat });
+        }
       }
       onSent();
     },

@@ -66,6 +66,32 @@ class PositionCommandsTest {
     }
 
     @Test
+    void aPositionOverTheLimitOnSizeClosesInSeveralOrdersAtOnePrice() throws Exception {
+        CLUSTER.setBook("alder", "C6", "0.40 120, 0.38 30, 0.33 500", "0.50 500");
+        terminal.await("book C6", "alder 0.50");
+        terminal.ok("admin trader large");
+        terminal.ok("admin limits --trader large --order-size 50 --distance 0.05");
+        terminal.ok("admin adjust large C6 alder 270 0.25 --id large");
+
+        assertThat(terminal.refused("close C6 --trader large")).contains("still held");
+        terminal.ok("close C6 0.30 --trader large");
+
+        assertThat(terminal.json("admin orders --trader large --status filled,cancelled")
+                        .path("orders"))
+                .extracting(order ->
+                        order.path("filled") + " at " + order.path("limit").asText())
+                .containsExactly(
+                        "20 at 0.30",
+                        "50 at 0.30",
+                        "50 at 0.30",
+                        "0 at 0.35",
+                        "50 at 0.35",
+                        "50 at 0.35",
+                        "50 at 0.35");
+        assertThat(terminal.ok("admin orders --trader large")).contains("Finished orders are left out");
+    }
+
+    @Test
     void sizeThatWasNeverCarriedCannotBeGivenAVenue() throws Exception {
         assertThat(terminal.refused("admin adjust T0 C4 alder 100 0.50 --carried --id slip"))
                 .contains("T0 has no carried size in C4");

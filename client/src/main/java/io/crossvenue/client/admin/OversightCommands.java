@@ -31,6 +31,11 @@ final class OversightCommands {
         protected String path() {
             return OperatorCommand.admin("orders") + "?trader=" + ApiClient.escape(owner) + "&";
         }
+
+        @Override
+        protected boolean openByDefault() {
+            return true;
+        }
     }
 
     @Command(name = "history", description = "Show who changed what, newest first.")

@@ -2,13 +2,11 @@ package io.crossvenue.client.trade;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
-import io.crossvenue.config.LimitsEntry;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** The furthest limit that a trader's limit on distance allows at present. */
 final class BoldestLimit {
@@ -18,16 +16,10 @@ final class BoldestLimit {
     /** 0 if there is none. */
     private final BigDecimal distance;
 
-    /** @param trader null for the caller */
-    BoldestLimit(ApiClient api, String contract, @Nullable String trader) throws IOException, InterruptedException {
+    BoldestLimit(ApiClient api, String contract, BigDecimal distance) {
         this.api = api;
         this.contract = contract;
-        distance = limits(api, trader)
-                .map(limits -> limits.path("distance").asText())
-                .filter(text -> !text.equals(LimitsEntry.NONE))
-                .map(BigDecimal::new)
-                .findFirst()
-                .orElse(BigDecimal.ZERO);
+        this.distance = distance;
     }
 
     /** As a price of YES. */
@@ -56,20 +48,5 @@ final class BoldestLimit {
                                 .compareTo(level.path("own").decimalValue())
                         > 0)
                 .map(level -> new BigDecimal(level.path("price").asText()));
-    }
-
-    /** The trader's own limits come before the desk's. */
-    private static Stream<JsonNode> limits(ApiClient api, @Nullable String trader)
-            throws IOException, InterruptedException {
-        if (trader == null) {
-            return Stream.of(api.get("/v1/me").path("limits"));
-        }
-        return Stream.concat(
-                api.get("/v1/admin/traders")
-                        .path("traders")
-                        .valueStream()
-                        .filter(each -> each.path("name").asText().equals(trader))
-                        .map(each -> each.path("limits")),
-                Stream.of(api.get("/v1/admin/limits")));
     }
 }

@@ -61,22 +61,36 @@ public final class CloseCommand extends OrderCommands.Waiting {
         }
     }
 
-    /** Closes the parts that are above 0. */
+    /**
+     * Closes the parts that are above 0, in as many orders as the limit on size calls for. All have the first one's price, or
+     * together they could go further than the limit on distance allows.
+     */
     private void close(ApiClient api, boolean buys, Stream<BigDecimal> parts) throws IOException, InterruptedException {
-        long size = parts.filter(part -> part.signum() > 0)
+        long left = parts.filter(part -> part.signum() > 0)
                 .reduce(BigDecimal.ZERO, BigDecimal::add)
                 .setScale(0, RoundingMode.CEILING)
                 .longValueExact();
-        if (size > 0) {
-            follow(
-                    api,
-                    limit == null ? submitAtMarket(api, buys, size) : submit(api, buys, size, limit),
-                    OrderCommands::isFinal);
+        if (left == 0) {
+            return;
+        }
+        TradersLimits limits = new TradersLimits(api, trader);
+        long allowed = limits.get("orderSize").longValue();
+        long sizeMax = Math.min(allowed == 0 ? left : allowed, Sizes.whole(Terms.SIZE_MAX));
+        BoldestLimit boldest = new BoldestLimit(api, contract, limits.get("distance"));
+        String price = limit;
+        for (; left > 0; left -= sizeMax) {
+            long size = Math.min(left, sizeMax);
+            JsonNode saved = price == null ? submitAtMarket(api, buys, size, boldest) : submit(api, buys, size, price);
+            JsonNode order = follow(api, saved, OrderCommands::isFinal);
+            if (!noWait && order.path("filled").longValue() < size) {
+                return;
+            }
+            price = order.path("limit").asText();
         }
     }
 
-    private JsonNode submitAtMarket(ApiClient api, boolean buys, long size) throws IOException, InterruptedException {
-        BoldestLimit boldest = new BoldestLimit(api, contract, trader);
+    private JsonNode submitAtMarket(ApiClient api, boolean buys, long size, BoldestLimit boldest)
+            throws IOException, InterruptedException {
         String price = boldest.of(buys);
         for (int tried = 1; ; tried++) {
             try {
@@ -96,7 +110,7 @@ public final class CloseCommand extends OrderCommands.Waiting {
         JsonNode order = body().put("clientOrderId", OrderCommands.freshId())
                 .put("contract", contract)
                 .put("side", buys ? "buy" : "sell")
-                .put("size", Math.min(size, Sizes.whole(Terms.SIZE_MAX)))
+                .put("size", size)
                 .put("limit", price)
                 .put("timeInForce", "ioc")
                 .put("reduceOnly", true)

@@ -182,7 +182,7 @@ public final class OrderCommands {
         boolean noWait;
 
         /** The request is saved by now, so losing the cluster must not look like a refusal. */
-        final void follow(ApiClient api, JsonNode saved, Predicate<JsonNode> done) throws InterruptedException {
+        final JsonNode follow(ApiClient api, JsonNode saved, Predicate<JsonNode> done) throws InterruptedException {
             long deadlineNs = System.nanoTime() + WAIT.toNanos();
             JsonNode order = saved;
             try {
@@ -194,6 +194,7 @@ public final class OrderCommands {
                 err().println("crossvenue: the request is saved, but its result is not known yet: " + e.getMessage());
             }
             show(order, OrderView::print);
+            return order;
         }
     }
 

@@ -35,6 +35,11 @@ public abstract class OrderList extends ApiCommand {
     /** Ready for more parameters. */
     protected abstract String path();
 
+    /** Whether the router leaves out finished orders, unless it is given a status or a start. */
+    protected boolean openByDefault() {
+        return false;
+    }
+
     @Override
     protected final void run(ApiClient api) throws IOException, InterruptedException {
         ObjectNode all = body();
@@ -60,6 +65,8 @@ public abstract class OrderList extends ApiCommand {
                             + OrderView.optionColumns(orders));
             if (list.hasNonNull("nextCursor")) {
                 out.line(list, "There may be more; raise --limit.");
+            } else if (openByDefault() && status.isEmpty() && entered.from == null) {
+                out.line(list, "Finished orders are left out; add --from or --status to search them too.");
             }
         });
     }

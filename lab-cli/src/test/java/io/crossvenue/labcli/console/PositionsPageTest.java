@@ -2,6 +2,7 @@ package io.crossvenue.labcli.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.labcli.Terminal;
 import io.crossvenue.labcli.TestCluster;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -51,6 +52,24 @@ class PositionsPageTest extends ConsoleFixture {
         browser.click("#statement");
         browser.click("dialog button.primary");
         Browser.eventually(() -> assertThat(downloaded()).anyMatch(row -> row.startsWith("T2,C3,alder,0,2,30,30,")));
+    }
+
+    @Test
+    void aPositionOverTheLimitOnSizeClosesInSeveralOrders() throws Exception {
+        Terminal terminal = new Terminal(CLUSTER);
+        CLUSTER.setBook("alder", "C2", "0.48 500", "0.52 500");
+        terminal.ok("admin limits --trader T0 --order-size 50");
+        terminal.ok("admin adjust T0 C2 alder 120 0.40 --id large");
+        browser.signIn(url(0) + "/#positions", CLUSTER.key(0));
+        browser.sees("#own-positions tbody tr", "C2", "+120", "0.5000");
+
+        browser.click("#own-positions tbody button");
+        browser.type("dialog input", "0.40", Keys.ENTER);
+
+        browser.seesNo("#own-positions tbody button");
+        assertThat(savedOrders(0))
+                .extracting(order -> order.path("filled").asInt())
+                .containsExactlyInAnyOrder(50, 50, 20);
     }
 
     @Test
