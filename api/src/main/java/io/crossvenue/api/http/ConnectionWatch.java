@@ -47,6 +47,9 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
     private @Nullable CompletableFuture<?> awaited;
+    /** Whether the gate has let a request of this connection through. */
+    private boolean admitted;
+
     private boolean waiting;
     private long deadlineNs;
     private int requests;
@@ -132,18 +135,20 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
         return keyHash;
     }
 
-    /** Only the gate admits a connection, so its first request with a key goes that way. */
+    /** A connection's first request with a key goes through the gate, which waits for a new router's first election. */
     @Override
     public @Nullable Runnable quickly(HttpRequest head, ByteBuf body) {
-        String header = giveBack != null && QuickSubmits.isPlainSubmit(head)
-                ? head.headers().get(HttpHeaderNames.AUTHORIZATION)
-                : null;
-        Trader trader = header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
+        Trader trader = admitted && QuickSubmits.isPlainSubmit(head) ? traderOf(head) : null;
         if (trader == null) {
             return null;
         }
         byte[] json = ByteBufUtil.getBytes(body);
         return () -> submits.serve(this, trader, keyHash, head.headers(), json, feed::answer);
+    }
+
+    private @Nullable Trader traderOf(HttpRequest head) {
+        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
+        return header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
     }
 
     /** Of the request whose last byte has just been passed on. */
@@ -203,9 +208,25 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
         return feed.gone();
     }
 
+    /**
+     * Only a connection with a place waits, since a full port would close a pending one as silent, and leave its order in
+     * doubt. The gate tells any other at once why it has none.
+     */
     @Override
-    public Intake intake() {
-        return submits.intake;
+    public boolean mayBegin(HttpRequest submit, Runnable later) {
+        return !findPlace(submit) || submits.intake.enter(later);
+    }
+
+    private boolean findPlace(HttpRequest head) {
+        Trader trader = giveBack == null ? traderOf(head) : null;
+        if (trader != null) {
+            try {
+                takePlace(trader, false);
+            } catch (Refusal full) {
+                return false;
+            }
+        }
+        return giveBack != null;
     }
 
     @Override
@@ -235,6 +256,11 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
 
     /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
     void admit(Trader trader, boolean displacesSpare) {
+        takePlace(trader, displacesSpare);
+        admitted = giveBack != null;
+    }
+
+    private void takePlace(Trader trader, boolean displacesSpare) {
         owner = owner.isEmpty() ? trader.name() : owner;
         if (giveBack == null && channel.isOpen()) {
             idleSinceNs = BUSY;

@@ -105,7 +105,8 @@ final class RequestFeed {
 
         void unstuck();
 
-        Intake intake();
+        /** Returns whether this submit may be passed on now. If not, the task runs when it may. */
+        boolean mayBegin(HttpRequest submit, Runnable later);
 
         /** No answer will reach the client any more. */
         void gone();
@@ -255,7 +256,7 @@ final class RequestFeed {
     /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
     private boolean step(ChannelHandlerContext decoder) {
         Decoded next = decoded.peekFirst();
-        if (next != null && next.message instanceof HttpRequest head && Intake.isFor(head) && !mayBegin()) {
+        if (next != null && next.message instanceof HttpRequest head && Intake.isFor(head) && !mayBegin(head)) {
             passed = next.span;
             return false;
         }
@@ -286,12 +287,12 @@ final class RequestFeed {
     }
 
     /** Of the submit that is next. If it must wait, the feeding goes on when its turn has come. */
-    private boolean mayBegin() {
+    private boolean mayBegin(HttpRequest submit) {
         if (itsTurn) {
             itsTurn = false;
             queued = false;
         } else if (!queued) {
-            queued = !listener.intake().enter(() -> {
+            queued = !listener.mayBegin(submit, () -> {
                 itsTurn = true;
                 feed();
             });
