@@ -185,8 +185,14 @@ final class LeaderCalls {
         leaderlessSinceNs = loop.nowNs();
     }
 
+    /** Traders save orders up for as long as none is taken, so an outage lasts until the leader has reopened its shard. */
+    void noteOutage() {
+        LinkedReplica leader = links.leader();
+        throttle.leaderChanged(leader != null && !leader.role().reopening(), loop.nowNs());
+    }
+
     void leaderChanged() {
-        throttle.leaderChanged(links.leader() != null, loop.nowNs());
+        noteOutage();
         if (links.leader() == null) {
             expectElection();
             return;

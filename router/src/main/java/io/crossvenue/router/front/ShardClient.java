@@ -129,6 +129,11 @@ final class ShardClient {
         }
 
         @Override
+        public void leaderOpenedOrClosed() {
+            calls.noteOutage();
+        }
+
+        @Override
         public void voterReturned() {
             calls.expectElection();
         }

@@ -43,6 +43,9 @@ final class ShardLinks {
         /** The leader or its term has changed, or there is none. */
         void leaderChanged();
 
+        /** The same leader has begun to take new orders, as it does once the venues have been checked after a power cut, or has stopped. */
+        void leaderOpenedOrClosed();
+
         /** A replica that can vote has come into reach, or has ended its recovery. */
         void voterReturned();
 
@@ -251,7 +254,11 @@ final class ShardLinks {
                 replicas.add(replica);
             }
             LinkedReplica from = replica;
+            boolean wasClosed = from.role().reopening();
             from.announced(role);
+            if (from.equals(leader) && role.reopening() != wasClosed) {
+                listener.leaderOpenedOrClosed();
+            }
             if (wasAway && !from.recovering()) {
                 listener.voterReturned();
             }

@@ -234,6 +234,19 @@ class ShardClientTest {
         assertThat(client.calls.flooded()).isTrue();
     }
 
+    @Test
+    void theBacklogOfAPowerCutHasItsTimeFromTheShardsReopeningAndNotFromTheElection() {
+        leader.reopening = true;
+        run(8_000);
+        leader.reopening = false;
+
+        IntStream.range(0, 70).forEach(step -> submitForATenthOfASecond());
+        assertThat(client.calls.flooded()).isFalse();
+
+        IntStream.range(0, 70).forEach(step -> submitForATenthOfASecond());
+        assertThat(client.calls.flooded()).isTrue();
+    }
+
     private void showThatNoBacklogWaits() {
         run(3_000);
     }
@@ -437,6 +450,7 @@ class ShardClientTest {
         long version = 7;
         boolean ready = true;
         boolean silent;
+        boolean reopening;
 
         Scripted(int router) {
             this.router = router;
@@ -452,7 +466,7 @@ class ShardClientTest {
                         status,
                         new VenueContact(venues, List.of(), List.of(), false),
                         DeskVersion.NONE,
-                        false,
+                        reopening,
                         List.of()));
             }
         }
