@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Puts TLS on each connection that a port accepts. A loop answers one hello in each of its turns, so its other sockets
- * wait for one handshake at most. The newest goes first: in a storm a probe or an operator still gets in at once, and
+ * hardly wait for handshakes, and a few more after a long turn, so that an overload keeps nobody out.
+ * The newest goes first: in a storm a probe or an operator still gets in at once, and
  * those who are passed over are the likeliest to give up. One who has hung up costs no arithmetic.
  *
  * <p>It goes in the pipeline of the listening channel. {@link PendingConnections} bounds how many wait.
@@ -27,6 +28,11 @@ import java.util.concurrent.TimeUnit;
 public final class HandshakeQueue extends ChannelInboundHandlerAdapter {
     /** Far more than any hello. */
     private static final int HELD_BYTES_MAX = 64 << 10;
+
+    /** A turn has one more hello for each such time of the turn before it. A cold handshake takes about a fifth of this. */
+    private static final long PACE_NS = 10_000_000;
+
+    private static final int HELLOS_IN_A_TURN_MAX = 32;
 
     private final SslContext tls;
     private final Map<EventExecutor, Turns> turns = new ConcurrentHashMap<>();
@@ -63,21 +69,23 @@ public final class HandshakeQueue extends ChannelInboundHandlerAdapter {
             }
             if (!due && !waiting.isEmpty()) {
                 due = true;
+                long sinceNs = loop.ticker().nanoTime();
                 // Unlike a queued task, a timer lets the loop read its sockets first.
-                loop.schedule(this::answerNewest, 0, TimeUnit.NANOSECONDS);
+                loop.schedule(() -> answerNewest(loop.ticker().nanoTime() - sinceNs), 0, TimeUnit.NANOSECONDS);
             }
         }
 
-        private void answerNewest() {
+        private void answerNewest(long turnNs) {
+            long left = Math.min(HELLOS_IN_A_TURN_MAX, 1 + turnNs / PACE_NS);
+            while (left > 0 && !waiting.isEmpty()) {
+                ChannelHandlerContext hello = waiting.removeLast();
+                if (hello.channel().isActive()) {
+                    left--;
+                    hello.pipeline().remove(hello.handler());
+                }
+            }
             due = false;
-            ChannelHandlerContext hello = waiting.removeLast();
-            while (!hello.channel().isActive() && !waiting.isEmpty()) {
-                hello = waiting.removeLast();
-            }
             carryOn();
-            if (hello.channel().isActive()) {
-                hello.pipeline().remove(hello.handler());
-            }
         }
     }
 

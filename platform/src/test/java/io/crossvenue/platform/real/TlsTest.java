@@ -12,10 +12,14 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalChannel;
 import io.netty.channel.local.LocalIoHandler;
+import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.MockTicker;
+import io.netty.util.concurrent.Ticker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -33,12 +37,15 @@ import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 @Timeout(60)
@@ -211,26 +218,7 @@ class TlsTest {
         Set<String> answered = new LinkedHashSet<>();
         Map<String, Channel> accepted = new LinkedHashMap<>();
         for (String name : List.of("oldest", "gone", "newest")) {
-            accepted.put(name, new LocalChannel() {
-                @Override
-                public boolean isActive() {
-                    return isOpen();
-                }
-            });
-            accepted.get(name).config().setAutoRead(false);
-            accepted.get(name).pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void read(ChannelHandlerContext context) {}
-
-                @Override
-                public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-                    if (((ByteBuf) bytes).isReadable()) {
-                        answered.add(name);
-                    }
-                    ((ByteBuf) bytes).release();
-                    promise.setSuccess();
-                }
-            });
+            accepted.put(name, connection(() -> answered.add(name)));
             port.writeInbound(accepted.get(name));
             loop.register(accepted.get(name)).sync();
         }
@@ -248,6 +236,58 @@ class TlsTest {
 
         assertThat(loop.submit(() -> List.copyOf(answered)).get()).containsExactly("newest", "oldest");
         loop.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "100, 11", "5000, 32"})
+    void theLongerATurnTookTheMoreHellosAreAnsweredAfterIt(int turnMillis, int expected) {
+        MockTicker clock = Ticker.newMockTicker();
+        ManualIoEventLoop loop =
+                new ManualIoEventLoop(null, Thread.currentThread(), LocalIoHandler.newFactory(), clock);
+        EmbeddedChannel port = new EmbeddedChannel(host.newTlsPort(ours));
+        TlsContexts dialling = new TlsContexts(ours, TlsProvider.JDK);
+        ByteBuf hello = new EmbeddedChannel(dialling.newClient(new Address("127.0.0.1", 1))).readOutbound();
+        Set<Integer> answered = new LinkedHashSet<>();
+        List<Channel> crowd = IntStream.range(0, 50)
+                .mapToObj(number -> connection(() -> answered.add(number)))
+                .toList();
+        for (Channel each : crowd) {
+            port.writeInbound(each);
+            assertThat(loop.register(each).isSuccess()).isTrue();
+            each.pipeline().fireChannelRead(hello.copy());
+        }
+        Future<Integer> afterOneTurn = loop.schedule(answered::size, 0, TimeUnit.NANOSECONDS);
+
+        clock.advanceMillis(turnMillis);
+        loop.runNow();
+
+        assertThat(afterOneTurn.getNow()).isEqualTo(expected);
+        crowd.forEach(PendingConnections::drop);
+    }
+
+    /** An accepted connection, which tells whenever bytes are written to it. */
+    private static Channel connection(Runnable answered) {
+        Channel channel = new LocalChannel() {
+            @Override
+            public boolean isActive() {
+                return isOpen();
+            }
+        };
+        channel.config().setAutoRead(false);
+        channel.pipeline().addFirst(new ChannelOutboundHandlerAdapter() {
+            @Override
+            public void read(ChannelHandlerContext context) {}
+
+            @Override
+            public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+                if (((ByteBuf) bytes).isReadable()) {
+                    answered.run();
+                }
+                ((ByteBuf) bytes).release();
+                promise.setSuccess();
+            }
+        });
+        return channel;
     }
 
     @Test
