@@ -15,4 +15,9 @@ public record ApiThread(Loop loop, Front front, ReadClock readClock, AuditTrail 
     public ApiThread with(AuditTrail trail) {
         return new ApiThread(loop, front, readClock, trail);
     }
+
+    /** Whether it is ready, or too far behind to know. Taking a busy thread for one that is cut off would move its traders. */
+    public boolean serves() {
+        return front.ready() || (front.knowsKeys() && readClock.isBehind());
+    }
 }

@@ -1,6 +1,8 @@
 package io.crossvenue.api.fix;
 
 import io.crossvenue.api.ApiThread;
+import io.crossvenue.core.Refusal;
+import io.crossvenue.core.RefusalCode;
 import io.crossvenue.platform.Address;
 import io.crossvenue.platform.Host;
 import io.crossvenue.platform.Network;
@@ -84,15 +86,19 @@ final class FixPort {
         set(false);
     }
 
-    /** Saving no session needs just what opening one does. */
+    /**
+     * Saving no session needs just what opening one does. If that fails only because the cluster is overloaded, the port stays
+     * open, since the other routers are no better off and would get this one's engines as well.
+     */
     @SuppressWarnings("FutureReturnValueIgnored")
     private void probe() {
         apiThread.front().saveSessions(List.of()).whenComplete((unused, failure) -> {
-            boolean leasesRunOut = failure != null && apiThread.front().anyLeaderInReach();
+            boolean cutOff = failure != null && !onlyBusy(ClusterRequests.refusalIn(failure));
+            boolean leasesRunOut = cutOff && apiThread.front().anyLeaderInReach();
             if (leasesRunOut && !inquiring) {
                 inquire();
             }
-            boolean open = failure == null || (leasesRunOut && openForLeases);
+            boolean open = !cutOff || (leasesRunOut && openForLeases);
             binder.execute(() -> {
                 if (set(open) && (failure == null || isStopped())) {
                     apiThread.loop().execute(() -> probing = false);
@@ -101,6 +107,12 @@ final class FixPort {
                 }
             });
         });
+    }
+
+    private boolean onlyBusy(Refusal failure) {
+        return (failure.kind() == Refusal.Kind.OUTCOME_UNKNOWN || failure.code() == RefusalCode.NO_CAPACITY)
+                && !apiThread.front().lacksShard0()
+                && apiThread.serves();
     }
 
     /** It asks twice, since a router's first inquiry always gets no. Each no takes a second, in which the port is shut. */

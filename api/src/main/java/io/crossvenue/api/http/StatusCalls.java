@@ -82,11 +82,7 @@ final class StatusCalls {
      */
     static CompletableFuture<Boolean> allServe(List<ApiThread> threads) {
         return threads.stream()
-                .map(thread -> CompletableFuture.supplyAsync(
-                                () -> thread.front().ready()
-                                        || (thread.front().knowsKeys()
-                                                && thread.readClock().isBehind()),
-                                thread.loop())
+                .map(thread -> CompletableFuture.supplyAsync(thread::serves, thread.loop())
                         .completeOnTimeout(true, BUSY_THREAD_MILLIS, TimeUnit.MILLISECONDS))
                 .reduce(CompletableFuture.completedFuture(true), (a, b) -> a.thenCombine(b, Boolean::logicalAnd));
     }

@@ -142,6 +142,18 @@ class BotSessionTest {
     }
 
     @Test
+    void aRouterThatIsOnlyTooBusyForALogonKeepsItsPortOpen() {
+        cluster.whySessionsAreDown = new Refusal(Refusal.Kind.OUTCOME_UNKNOWN, "no answer in time");
+        cluster.sessionsDown = true;
+        assertThat(bench.logOn("bob").closed).isTrue();
+
+        for (int second = 0; second < 15; second++) {
+            bench.pass(1);
+            assertThat(bench.connect("alice").closed).isFalse();
+        }
+    }
+
+    @Test
     void aRouterThatIsCutOffSendsAnEngineAwayWhileItsLeaseHasTimeLeft() {
         RawTrader leased = logOnWithLease();
         RawTrader plain = bench.logOn("bob");

@@ -22,6 +22,8 @@ abstract class UnreliableFront extends FixOnlyFront {
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
 
+    Refusal whySessionsAreDown = new Refusal(Refusal.Kind.UNAVAILABLE, "no leader");
+
     /** While it is set, it picks calls that fail, that lose their answers, or that arrive after their callers gave up. */
     SplittableRandom faults;
 
@@ -136,7 +138,7 @@ abstract class UnreliableFront extends FixOnlyFront {
         CompletableFuture<T> future = new CompletableFuture<>();
         loop.execute(
                 sessionsDown
-                        ? () -> future.completeExceptionally(new Refusal(Refusal.Kind.UNAVAILABLE, "no leader"))
+                        ? () -> future.completeExceptionally(whySessionsAreDown)
                         : () -> future.complete(work.get()));
         return future;
     }
