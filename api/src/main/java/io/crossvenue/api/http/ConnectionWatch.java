@@ -214,7 +214,13 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
      */
     @Override
     public boolean mayBegin(HttpRequest submit, Runnable later) {
+        idleSinceNs = BUSY;
         return !findPlace(submit) || submits.intake.enter(later);
+    }
+
+    @Override
+    public void withdraw(Runnable later) {
+        submits.intake.withdraw(later);
     }
 
     private boolean findPlace(HttpRequest head) {

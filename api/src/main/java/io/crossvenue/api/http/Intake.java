@@ -3,8 +3,8 @@ package io.crossvenue.api.http;
 import io.crossvenue.platform.Loop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Lets one API thread begin only a slice of submits in each turn. That keeps its turns short in an overload, so that
@@ -19,7 +19,7 @@ final class Intake {
     private static final long PACE_NS = 2_000_000;
 
     private final Loop loop;
-    private final Deque<Runnable> waiting = new ArrayDeque<>();
+    private final Set<Runnable> waiting = new LinkedHashSet<>();
     private int sliceLeft = SLICE;
 
     Intake(Loop loop) {
@@ -40,6 +40,11 @@ final class Intake {
         return true;
     }
 
+    /** The task will not run, and takes nothing from a slice. */
+    void withdraw(Runnable later) {
+        waiting.remove(later);
+    }
+
     private void count() {
         if (--sliceLeft == 0) {
             long endedNs = loop.nowNs();
@@ -52,7 +57,9 @@ final class Intake {
         sliceLeft = (int) Math.max(SLICE, Math.min(SLICE_MAX, (loop.nowNs() - lastEndedNs) / PACE_NS));
         while (sliceLeft > 0 && !waiting.isEmpty()) {
             count();
-            waiting.remove().run();
+            Runnable next = waiting.iterator().next();
+            waiting.remove(next);
+            next.run();
         }
     }
 }

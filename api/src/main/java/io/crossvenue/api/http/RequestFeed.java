@@ -67,6 +67,7 @@ final class RequestFeed {
     private final Bytes bytes = new Bytes();
     private final Messages messages = new Messages();
     private final List<ChannelHandler> handlers = List.of(new Resets(), bytes, messages);
+    private final Runnable turn = this::takeTurn;
     private final Deque<Decoded> decoded = new ArrayDeque<>();
     /** Of the bytes that are being decoded. */
     private ReadClock.@Nullable Span decoding;
@@ -107,6 +108,9 @@ final class RequestFeed {
 
         /** Returns whether this submit may be passed on now. If not, the task runs when it may. */
         boolean mayBegin(HttpRequest submit, Runnable later);
+
+        /** The submit that waits with this task needs no turn after all. */
+        void withdraw(Runnable later);
 
         /** No answer will reach the client any more. */
         void gone();
@@ -286,18 +290,26 @@ final class RequestFeed {
         return true;
     }
 
-    /** Of the submit that is next. If it must wait, the feeding goes on when its turn has come. */
+    /**
+     * Of the submit that is next. If it must wait, the feeding goes on when its turn has come. One whose client has gone is
+     * only dropped, so it does not wait: traders who have moved on would keep their places, and others' submits behind theirs.
+     */
     private boolean mayBegin(HttpRequest submit) {
         if (itsTurn) {
             itsTurn = false;
             queued = false;
+        } else if (gone) {
+            listener.withdraw(turn);
+            queued = false;
         } else if (!queued) {
-            queued = !listener.mayBegin(submit, () -> {
-                itsTurn = true;
-                feed();
-            });
+            queued = !listener.mayBegin(submit, turn);
         }
         return !queued;
+    }
+
+    private void takeTurn() {
+        itsTurn = true;
+        feed();
     }
 
     private void pass(Decoded next) {

@@ -12,19 +12,19 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.front.Front;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.net.Socket;
 import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import io.crossvenue.router.front.Front;
+import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -224,7 +224,8 @@ class ConnectionRoomTest {
     private static void submit(Socket socket) {
         String head = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\nContent-Length: ";
         try {
-            socket.getOutputStream().write((head + TestServer.ORDER.length() + "\r\n\r\n" + TestServer.ORDER).getBytes(US_ASCII));
+            socket.getOutputStream()
+                    .write((head + TestServer.ORDER.length() + "\r\n\r\n" + TestServer.ORDER).getBytes(US_ASCII));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

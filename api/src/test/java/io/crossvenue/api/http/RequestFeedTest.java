@@ -1,0 +1,81 @@
+package io.crossvenue.api.http;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.api.ApiThread;
+import io.crossvenue.api.ReadClock;
+import io.crossvenue.platform.Loop;
+import io.crossvenue.virtual.World;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** One connection to a thread so busy that no submit's turn comes. */
+class RequestFeedTest implements RequestFeed.Listener {
+    private final World world = new World(1);
+    private final Loop loop = world.machine("router").start().newLoop("api");
+    private final EmbeddedChannel channel = new EmbeddedChannel(new HttpRequestDecoder(), new HttpResponseEncoder());
+    private final List<Runnable> waiting = new ArrayList<>();
+
+    @Test
+    void aWaitingSubmitWhoseTraderHasMovedOnGivesUpItsTurnAndItsConnection() {
+        loop.execute(() -> {
+            ReadClock.Line line = new ApiThread(loop, new ScriptedFront(), new SplittableRandom(1))
+                    .readClock()
+                    .line();
+            UnreadInput input = new UnreadInput(channel, loop, line, new ByteBudget(1 << 20, 1 << 20), () -> "alice");
+            new RequestFeed(channel, loop, line, input, this).start();
+            channel.writeInbound(
+                    Unpooled.copiedBuffer("POST /v1/orders HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", US_ASCII));
+        });
+        world.runFor(Duration.ofSeconds(2));
+        assertThat(waiting).hasSize(1);
+
+        loop.execute(() -> {
+            channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
+            channel.runPendingTasks();
+        });
+        world.runFor(Duration.ofMillis(1));
+
+        assertThat(waiting).isEmpty();
+        assertThat(channel.isOpen()).isFalse();
+        channel.releaseInbound();
+    }
+
+    @Override
+    public boolean mayBegin(HttpRequest submit, Runnable later) {
+        waiting.add(later);
+        return false;
+    }
+
+    @Override
+    public void withdraw(Runnable later) {
+        waiting.remove(later);
+    }
+
+    @Override
+    public boolean stuck(long bytes) {
+        return true;
+    }
+
+    @Override
+    public void unstuck() {}
+
+    @Override
+    public void gone() {}
+
+    @Override
+    public Runnable quickly(HttpRequest head, ByteBuf body) {
+        return null;
+    }
+}
