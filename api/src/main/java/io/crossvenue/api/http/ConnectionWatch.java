@@ -47,9 +47,6 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     private Loop.Timer timer = () -> {};
     private @Nullable Runnable giveBack;
     private @Nullable CompletableFuture<?> awaited;
-    /** Whether the gate has let a request of this connection through. */
-    private boolean admitted;
-
     private boolean waiting;
     private long deadlineNs;
     private int requests;
@@ -135,20 +132,18 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
         return keyHash;
     }
 
-    /** A connection's first request with a key goes through the gate, which waits for a new router's first election. */
+    /** Only the gate admits a connection, so its first request with a key goes that way. */
     @Override
     public @Nullable Runnable quickly(HttpRequest head, ByteBuf body) {
-        Trader trader = admitted && QuickSubmits.isPlainSubmit(head) ? traderOf(head) : null;
+        String header = giveBack != null && QuickSubmits.isPlainSubmit(head)
+                ? head.headers().get(HttpHeaderNames.AUTHORIZATION)
+                : null;
+        Trader trader = header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
         if (trader == null) {
             return null;
         }
         byte[] json = ByteBufUtil.getBytes(body);
         return () -> submits.serve(this, trader, keyHash, head.headers(), json, feed::answer);
-    }
-
-    private @Nullable Trader traderOf(HttpRequest head) {
-        String header = head.headers().get(HttpHeaderNames.AUTHORIZATION);
-        return header != null && BearerKey.holdsKey(header) ? submits.traderWith(keyHash(header)) : null;
     }
 
     /** Of the request whose last byte has just been passed on. */
@@ -208,31 +203,9 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
         return feed.gone();
     }
 
-    /**
-     * Only a connection with a place waits, since a full port would close a pending one as silent, and leave its order in
-     * doubt. The gate tells any other at once why it has none.
-     */
     @Override
-    public boolean mayBegin(HttpRequest submit, Runnable later) {
-        idleSinceNs = BUSY;
-        return !findPlace(submit) || submits.intake.enter(later);
-    }
-
-    @Override
-    public void withdraw(Runnable later) {
-        submits.intake.withdraw(later);
-    }
-
-    private boolean findPlace(HttpRequest head) {
-        Trader trader = giveBack == null ? traderOf(head) : null;
-        if (trader != null) {
-            try {
-                takePlace(trader, false);
-            } catch (Refusal full) {
-                return false;
-            }
-        }
-        return giveBack != null;
+    public Intake intake() {
+        return submits.intake;
     }
 
     @Override
@@ -262,11 +235,6 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
 
     /** Moves the connection out of the pending ones, where others could displace it. Throws a {@link Refusal} if it must stay. */
     void admit(Trader trader, boolean displacesSpare) {
-        takePlace(trader, displacesSpare);
-        admitted = giveBack != null;
-    }
-
-    private void takePlace(Trader trader, boolean displacesSpare) {
         owner = owner.isEmpty() ? trader.name() : owner;
         if (giveBack == null && channel.isOpen()) {
             idleSinceNs = BUSY;

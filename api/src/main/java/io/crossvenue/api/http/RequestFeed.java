@@ -106,11 +106,7 @@ final class RequestFeed {
 
         void unstuck();
 
-        /** Returns whether this submit may be passed on now. If not, the task runs when it may. */
-        boolean mayBegin(HttpRequest submit, Runnable later);
-
-        /** The submit that waits with this task needs no turn after all. */
-        void withdraw(Runnable later);
+        Intake intake();
 
         /** No answer will reach the client any more. */
         void gone();
@@ -260,7 +256,7 @@ final class RequestFeed {
     /** Passes one message on, or decodes some more. Returns false if there is nothing to do. */
     private boolean step(ChannelHandlerContext decoder) {
         Decoded next = decoded.peekFirst();
-        if (next != null && next.message instanceof HttpRequest head && Intake.isFor(head) && !mayBegin(head)) {
+        if (next != null && next.message instanceof HttpRequest head && Intake.isFor(head) && !mayBegin()) {
             passed = next.span;
             return false;
         }
@@ -294,15 +290,13 @@ final class RequestFeed {
      * Of the submit that is next. If it must wait, the feeding goes on when its turn has come. One whose client has gone is
      * only dropped, so it does not wait: traders who have moved on would keep their places, and others' submits behind theirs.
      */
-    private boolean mayBegin(HttpRequest submit) {
-        if (itsTurn) {
+    private boolean mayBegin() {
+        if (itsTurn || gone) {
+            listener.intake().withdraw(turn);
             itsTurn = false;
             queued = false;
-        } else if (gone) {
-            listener.withdraw(turn);
-            queued = false;
         } else if (!queued) {
-            queued = !listener.mayBegin(submit, turn);
+            queued = !listener.intake().enter(turn);
         }
         return !queued;
     }
@@ -437,6 +431,8 @@ final class RequestFeed {
         public void userEventTriggered(ChannelHandlerContext own, Object event) {
             if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
                 inputEnded();
+            } else if (event instanceof PendingConnections.LastCall && queued) {
+                takeTurn(); // The gate now finds it a place or refuses it. A bare close would leave its order in doubt.
             } else {
                 farewell |= event instanceof SslCloseCompletionEvent;
                 own.fireUserEventTriggered(event);

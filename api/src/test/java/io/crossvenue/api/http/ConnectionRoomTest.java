@@ -12,19 +12,15 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
-import io.crossvenue.router.front.Front;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -65,29 +61,6 @@ class ConnectionRoomTest {
         assertThat(killSwitch()).isEqualTo(200);
         assertThat(oldest.getInputStream().read()).isEqualTo(-1);
         assertThat(status(trader, "GET /v1/me", ALICE)).isEqualTo(200);
-    }
-
-    @Test
-    void aNewcomerWhoseSubmitWaitsForItsSliceIsNotAmongThoseThatAFullPortCloses() throws IOException {
-        Capacity capacity = Capacity.standard(1_000);
-        server = new TestServer(capacity);
-        int crowd = 4 * Intake.SLICE;
-        while (sockets.size() < crowd) {
-            assertThat(status(open(""), "GET /v1/health", ALICE)).isEqualTo(200);
-        }
-        assertThat(capacity.pendingConnections().size()).isEqualTo(crowd);
-        CompletableFuture<Integer> pendingAfterOneSlice = new CompletableFuture<>();
-        Supplier<CompletableFuture<Front.Accepted>> accept = server.front.onSubmit;
-        server.front.onSubmit = () -> {
-            if (server.front.submitted.size() > Intake.SLICE) {
-                pendingAfterOneSlice.complete(capacity.pendingConnections().size());
-            }
-            return accept.get();
-        };
-
-        server.onLoop(() -> sockets.forEach(ConnectionRoomTest::submit));
-
-        assertThat(pendingAfterOneSlice.join()).isZero();
     }
 
     @Test
@@ -219,16 +192,6 @@ class ConnectionRoomTest {
     private Socket open(String sent) throws IOException {
         sockets.add(server.raw(sent));
         return sockets.get(sockets.size() - 1);
-    }
-
-    private static void submit(Socket socket) {
-        String head = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + ALICE + "\r\nContent-Length: ";
-        try {
-            socket.getOutputStream()
-                    .write((head + TestServer.ORDER.length() + "\r\n\r\n" + TestServer.ORDER).getBytes(US_ASCII));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private int killSwitch() {

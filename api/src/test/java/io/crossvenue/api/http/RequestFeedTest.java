@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.api.ApiThread;
 import io.crossvenue.api.ReadClock;
 import io.crossvenue.platform.Loop;
+import io.crossvenue.platform.real.PendingConnections;
 import io.crossvenue.virtual.World;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -15,9 +16,10 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** One connection to a thread so busy that no submit's turn comes. */
@@ -25,11 +27,13 @@ class RequestFeedTest implements RequestFeed.Listener {
     private final World world = new World(1);
     private final Loop loop = world.machine("router").start().newLoop("api");
     private final EmbeddedChannel channel = new EmbeddedChannel(new HttpRequestDecoder(), new HttpResponseEncoder());
-    private final List<Runnable> waiting = new ArrayList<>();
+    private final Intake intake =
+            new Intake(new World(2).machine("stopped").start().newLoop("api"));
 
-    @Test
-    void aWaitingSubmitWhoseTraderHasMovedOnGivesUpItsTurnAndItsConnection() {
-        loop.execute(() -> {
+    @BeforeEach
+    void sendASubmitThatMustWait() {
+        IntStream.range(0, Intake.SLICE).forEach(other -> intake.enter(() -> {}));
+        onLoop(() -> {
             ReadClock.Line line = new ApiThread(loop, new ScriptedFront(), new SplittableRandom(1))
                     .readClock()
                     .line();
@@ -38,29 +42,39 @@ class RequestFeedTest implements RequestFeed.Listener {
             channel.writeInbound(
                     Unpooled.copiedBuffer("POST /v1/orders HTTP/1.1\r\nContent-Length: 2\r\n\r\n{}", US_ASCII));
         });
-        world.runFor(Duration.ofSeconds(2));
-        assertThat(waiting).hasSize(1);
+        assertThat(channel.inboundMessages()).isEmpty();
+    }
 
-        loop.execute(() -> {
-            channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE);
-            channel.runPendingTasks();
-        });
-        world.runFor(Duration.ofMillis(1));
-
-        assertThat(waiting).isEmpty();
-        assertThat(channel.isOpen()).isFalse();
+    @AfterEach
+    void release() {
         channel.releaseInbound();
     }
 
-    @Override
-    public boolean mayBegin(HttpRequest submit, Runnable later) {
-        waiting.add(later);
-        return false;
+    @Test
+    void aWaitingSubmitWhoseTraderHasMovedOnGivesUpItsConnection() {
+        onLoop(() -> channel.pipeline().fireUserEventTriggered(ChannelInputShutdownEvent.INSTANCE));
+
+        assertThat(channel.isOpen()).isFalse();
+    }
+
+    @Test
+    void aWaitingSubmitGoesToTheGateBeforeAFullPortClosesItsConnection() {
+        onLoop(() -> channel.pipeline().fireUserEventTriggered(new PendingConnections.LastCall()));
+
+        assertThat(channel.inboundMessages()).first().isInstanceOf(HttpRequest.class);
+    }
+
+    private void onLoop(Runnable step) {
+        loop.execute(() -> {
+            step.run();
+            channel.runPendingTasks();
+        });
+        world.runFor(Duration.ofSeconds(2));
     }
 
     @Override
-    public void withdraw(Runnable later) {
-        waiting.remove(later);
+    public Intake intake() {
+        return intake;
     }
 
     @Override

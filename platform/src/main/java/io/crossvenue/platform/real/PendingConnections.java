@@ -34,6 +34,9 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
     /** The longest silent first. One that is being closed stays until its file is free. */
     private final Map<Channel, Visitor> waiting = new LinkedHashMap<>();
 
+    /** The event that a connection's handlers get just before it is closed for room. It is spared if they make it {@link #leave}. */
+    public record LastCall() {}
+
     public PendingConnections(IntSupplier places) {
         this.places = places;
     }
@@ -69,7 +72,7 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
         int excess = size() - places.getAsInt();
         port.channel().config().setAutoRead(excess <= 0);
         if (excess > 0 && port.channel().isOpen()) {
-            oldest(excess + places.getAsInt() / CLEARED).forEach(PendingConnections::drop);
+            oldest(excess + places.getAsInt() / CLEARED).forEach(this::evict);
             port.executor().schedule(() -> makeRoom(port), RECHECK_MILLIS, TimeUnit.MILLISECONDS);
         }
     }
@@ -82,6 +85,17 @@ public final class PendingConnections extends ChannelInboundHandlerAdapter {
                 .filter(each -> !each.getValue().dropped.getAndSet(true))
                 .map(Map.Entry::getKey)
                 .toList();
+    }
+
+    private void evict(Channel channel) {
+        if (!channel.eventLoop().inEventLoop()) {
+            channel.eventLoop().execute(() -> evict(channel));
+            return;
+        }
+        channel.pipeline().fireUserEventTriggered(new LastCall());
+        if (has(channel)) {
+            drop(channel);
+        }
     }
 
     /** Closes beneath TLS and HTTP, which would wait for a farewell to leave. To one who reads nothing, it never does. */

@@ -2,6 +2,8 @@ package io.crossvenue.platform.real;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.channel.local.LocalChannel;
@@ -15,7 +17,8 @@ import org.junit.jupiter.api.Test;
 /** Each channel here has a loop and a clock of its own, which stand still until the test moves them. */
 class PendingConnectionsTest {
     private int places = 1;
-    private final EmbeddedChannel port = new EmbeddedChannel(new PendingConnections(() -> places));
+    private final PendingConnections pending = new PendingConnections(() -> places);
+    private final EmbeddedChannel port = new EmbeddedChannel(pending);
 
     @Test
     void aConnectionIsNotClosedAsSilentWhileItsLoopIsBehind() {
@@ -69,6 +72,24 @@ class PendingConnectionsTest {
         assertThat(silent.isOpen()).isTrue();
         assertThat(behind.runNow()).as("one close, and the task that it adds").isEqualTo(2);
         assertThat(silent.isOpen()).isFalse();
+    }
+
+    @Test
+    void aConnectionThatFindsAPlaceAtItsLastCallIsNotClosed() {
+        EmbeddedChannel first = accept();
+        first.pipeline().addLast(new ChannelInboundHandlerAdapter() {
+            @Override
+            public void userEventTriggered(ChannelHandlerContext context, Object lastCall) {
+                pending.leave(first);
+            }
+        });
+        accept();
+
+        turns(first, 2, 100);
+        turns(port, 1, 100);
+
+        assertThat(first.isOpen()).isTrue();
+        assertThat(pending.size()).isOne();
     }
 
     private EmbeddedChannel accept() {
