@@ -21,7 +21,11 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Kept-alive connections to one router, with one call on each. They grow, up to a bound, before any call waits. */
+/**
+ * Kept-alive connections to one router, with one call on each. While calls wait, the pool opens more, one at a time and up
+ * to a bound, and each call takes the first that is free. With a handshake for each waiting call, slow answers would
+ * start more handshakes than can finish before they time out.
+ */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpPool {
     private static final int REQUEST_BYTES = 512;
@@ -31,6 +35,7 @@ final class HttpPool {
     private final List<Pooled> all = new ArrayList<>();
     private final Deque<Pooled> idle = new ArrayDeque<>();
     private final Deque<Exchange> waiting = new ArrayDeque<>();
+    private boolean opening;
     private boolean closed;
 
     HttpPool(HttpSockets sockets, int connectionsMax) {
@@ -63,8 +68,16 @@ final class HttpPool {
     }
 
     private void grow() {
-        if (all.size() < connectionsMax && !waiting.isEmpty()) {
-            all.add(new Pooled(waiting.remove()));
+        if (!opening && !closed && all.size() < connectionsMax && !waiting.isEmpty()) {
+            opening = true;
+            all.add(new Pooled());
+        }
+    }
+
+    /** No connection could be made, so the calls that waited for a new one may try another router. */
+    private void turnBack(Response unsent) {
+        for (int left = Math.min(waiting.size(), connectionsMax - all.size()); left > 0 && !closed; left--) {
+            waiting.remove().then.accept(unsent);
         }
     }
 
@@ -98,13 +111,9 @@ final class HttpPool {
         private boolean connected;
         private boolean ended;
 
-        Pooled(Exchange first) {
-            current = first;
+        Pooled() {
             channel = sockets.open(
-                    () -> whileOpen(() -> opened(first)),
-                    why -> whileOpen(() -> end(why)),
-                    new HttpResponseDecoder(),
-                    this);
+                    () -> whileOpen(this::opened), why -> whileOpen(() -> end(why)), new HttpResponseDecoder(), this);
         }
 
         @Override
@@ -140,16 +149,18 @@ final class HttpPool {
             later(() -> end("the connection closed"));
         }
 
-        private void opened(Exchange first) {
+        private void opened() {
             if (channel.isActive()) {
                 connected = true;
-                takeUp(first);
+                opening = false;
+                takeUp();
+                grow();
             }
         }
 
-        private void takeUp(@Nullable Exchange first) {
+        private void takeUp() {
             current = null;
-            Exchange next = first;
+            Exchange next = waiting.poll();
             while (next != null && !next.leaves()) {
                 next = waiting.poll();
             }
@@ -175,7 +186,7 @@ final class HttpPool {
             }
             current = null;
             if (channel.isActive()) {
-                takeUp(waiting.poll());
+                takeUp();
             }
             exchange.then.accept(response);
         }
@@ -185,11 +196,14 @@ final class HttpPool {
             channel.close();
             all.remove(this);
             idle.remove(this);
-            grow();
-            if (current != null) {
-                current.then.accept(new Response(
-                        connected ? Response.BROKEN : Response.UNSENT, why.getBytes(StandardCharsets.UTF_8)));
+            byte[] reason = why.getBytes(StandardCharsets.UTF_8);
+            if (!connected) {
+                opening = false;
+                turnBack(new Response(Response.UNSENT, reason));
+            } else if (current != null) {
+                current.then.accept(new Response(Response.BROKEN, reason));
             }
+            grow();
         }
 
         private void later(Runnable task) {
