@@ -21,11 +21,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Kept-alive connections to one router, with one call on each. While calls wait, the pool opens more, one at a time and up
- * to a bound, and each call takes the first that is free. With a handshake for each waiting call, slow answers would
- * start more handshakes than can finish before they time out.
- */
+/** Kept-alive connections to one router, with one call on each. They grow, up to a bound, before any call waits. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpPool {
     private static final int REQUEST_BYTES = 512;
@@ -35,7 +31,6 @@ final class HttpPool {
     private final List<Pooled> all = new ArrayList<>();
     private final Deque<Pooled> idle = new ArrayDeque<>();
     private final Deque<Exchange> waiting = new ArrayDeque<>();
-    private boolean opening;
     private boolean closed;
 
     HttpPool(HttpSockets sockets, int connectionsMax) {
@@ -68,16 +63,8 @@ final class HttpPool {
     }
 
     private void grow() {
-        if (!opening && !closed && all.size() < connectionsMax && !waiting.isEmpty()) {
-            opening = true;
-            all.add(new Pooled());
-        }
-    }
-
-    /** No connection could be made, so the calls that waited for a new one may try another router. */
-    private void turnBack(Response unsent) {
-        for (int left = Math.min(waiting.size(), connectionsMax - all.size()); left > 0 && !closed; left--) {
-            waiting.remove().then.accept(unsent);
+        if (all.size() < connectionsMax && !waiting.isEmpty()) {
+            all.add(new Pooled(waiting.remove()));
         }
     }
 
@@ -111,9 +98,13 @@ final class HttpPool {
         private boolean connected;
         private boolean ended;
 
-        Pooled() {
+        Pooled(Exchange first) {
+            current = first;
             channel = sockets.open(
-                    () -> whileOpen(this::opened), why -> whileOpen(() -> end(why)), new HttpResponseDecoder(), this);
+                    () -> whileOpen(() -> opened(first)),
+                    why -> whileOpen(() -> end(why)),
+                    new HttpResponseDecoder(),
+                    this);
         }
 
         @Override
@@ -149,18 +140,16 @@ final class HttpPool {
             later(() -> end("the connection closed"));
         }
 
-        private void opened() {
+        private void opened(Exchange first) {
             if (channel.isActive()) {
                 connected = true;
-                opening = false;
-                takeUp();
-                grow();
+                takeUp(first);
             }
         }
 
-        private void takeUp() {
+        private void takeUp(@Nullable Exchange first) {
             current = null;
-            Exchange next = waiting.poll();
+            Exchange next = first;
             while (next != null && !next.leaves()) {
                 next = waiting.poll();
             }
@@ -186,7 +175,7 @@ final class HttpPool {
             }
             current = null;
             if (channel.isActive()) {
-                takeUp();
+                takeUp(waiting.poll());
             }
             exchange.then.accept(response);
         }
@@ -196,14 +185,11 @@ final class HttpPool {
             channel.close();
             all.remove(this);
             idle.remove(this);
-            byte[] reason = why.getBytes(StandardCharsets.UTF_8);
-            if (!connected) {
-                opening = false;
-                turnBack(new Response(Response.UNSENT, reason));
-            } else if (current != null) {
-                current.then.accept(new Response(Response.BROKEN, reason));
-            }
             grow();
+            if (current != null) {
+                current.then.accept(new Response(
+                        connected ? Response.BROKEN : Response.UNSENT, why.getBytes(StandardCharsets.UTF_8)));
+            }
         }
 
         private void later(Runnable task) {
