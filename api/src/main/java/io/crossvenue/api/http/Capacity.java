@@ -92,7 +92,10 @@ public final class Capacity {
     }
 
     private Runnable seatTrader(SpareConnections.Connection connection, String trader, boolean displacesSpare) {
-        Runnable giveBack = traders.take(trader, () -> displacesSpare && closeSpare());
+        Runnable giveBack = traders.take(
+                trader,
+                () -> displacesSpare
+                        && (closeSpare() || (ConnectionWatch.HURRY && traders.taken.get() <= traders.allMax)));
         spares.add(connection, trader);
         return () -> {
             spares.remove(connection);

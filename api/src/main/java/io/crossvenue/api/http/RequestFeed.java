@@ -301,6 +301,12 @@ final class RequestFeed {
         return !queued;
     }
 
+    void hurry() {
+        if (queued) {
+            takeTurn();
+        }
+    }
+
     private void takeTurn() {
         itsTurn = true;
         feed();
