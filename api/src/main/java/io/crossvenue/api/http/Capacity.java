@@ -92,10 +92,7 @@ public final class Capacity {
     }
 
     private Runnable seatTrader(SpareConnections.Connection connection, String trader, boolean displacesSpare) {
-        Runnable giveBack = traders.take(
-                trader,
-                () -> displacesSpare
-                        && (closeSpare() || (ConnectionWatch.HURRY && traders.taken.get() <= traders.allMax)));
+        Runnable giveBack = traders.take(trader, () -> displacesSpare && closeSpare());
         spares.add(connection, trader);
         return () -> {
             spares.remove(connection);

@@ -28,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Connection {
     private static final long BUSY = Long.MIN_VALUE;
-    static final boolean HURRY = Boolean.getBoolean("x.streams");
     private static final int MIB = 1 << 20;
     private static final AttributeKey<ConnectionWatch> KEY = AttributeKey.valueOf(ConnectionWatch.class, "watch");
 
@@ -196,9 +195,6 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     void answered() {
         awaited = null;
         requests--;
-        if (HURRY && displaced) {
-            loop.execute(this::closeIfDisplaced);
-        }
         requested();
     }
 
@@ -256,9 +252,6 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     public void closeWhenIdle() {
         loop.execute(() -> {
             displaced = true;
-            if (HURRY) {
-                feed.hurry();
-            }
             closeIfDisplaced();
         });
     }

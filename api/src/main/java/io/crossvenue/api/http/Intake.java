@@ -3,6 +3,8 @@ package io.crossvenue.api.http;
 import io.crossvenue.platform.Loop;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import java.util.LinkedHashSet;
+import java.util.Set;
 
 /**
  * Lets one API thread begin only a slice of submits in each turn. That keeps its turns short in an overload, so that
@@ -17,8 +19,7 @@ final class Intake {
     private static final long PACE_NS = 2_000_000;
 
     private final Loop loop;
-    private final java.util.Map<Runnable, Long> waiting = new java.util.LinkedHashMap<>();
-    static final long W = Long.getLong("x.door", 1000000) * 1_000_000;
+    private final Set<Runnable> waiting = new LinkedHashSet<>();
     private int sliceLeft = SLICE;
 
     Intake(Loop loop) {
@@ -32,7 +33,7 @@ final class Intake {
     /** Returns whether the request may begin now. If not, the task runs when it may. */
     boolean enter(Runnable later) {
         if (sliceLeft == 0 || !waiting.isEmpty()) {
-            waiting.put(later, loop.nowNs());
+            waiting.add(later);
             return false;
         }
         count();
@@ -54,19 +55,9 @@ final class Intake {
 
     private void nextSlice(long lastEndedNs) {
         sliceLeft = (int) Math.max(SLICE, Math.min(SLICE_MAX, (loop.nowNs() - lastEndedNs) / PACE_NS));
-        long now = loop.nowNs();
-        for (int left = 4 * sliceLeft;
-                left > 0
-                        && !waiting.isEmpty()
-                        && now - waiting.values().iterator().next() >= W;
-                left--) {
-            Runnable next = waiting.keySet().iterator().next();
-            waiting.remove(next);
-            next.run();
-        }
         while (sliceLeft > 0 && !waiting.isEmpty()) {
             count();
-            Runnable next = waiting.keySet().iterator().next();
+            Runnable next = waiting.iterator().next();
             waiting.remove(next);
             next.run();
         }

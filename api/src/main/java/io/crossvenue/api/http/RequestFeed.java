@@ -301,12 +301,6 @@ final class RequestFeed {
         return !queued;
     }
 
-    void hurry() {
-        if (queued) {
-            takeTurn();
-        }
-    }
-
     private void takeTurn() {
         itsTurn = true;
         feed();

@@ -26,7 +26,6 @@ final class LeaderCalls {
     /** How long a call or a read waits for its answer. */
     static final long PATIENCE_NS = 4_000 * Time.MILLIS;
 
-    static final long W = Long.getLong("x.door", 1000000) * 1_000_000;
     static final long CHECK_NS = 50 * Time.MILLIS;
     static final int PENDING_MAX = 20_000;
 
@@ -119,7 +118,7 @@ final class LeaderCalls {
             if (noRoom != null) {
                 return CompletableFuture.failedFuture(noRoom);
             } else if (call instanceof Call.Submit submit
-                    && (!throttle.admits(submit.key().trader(), submits, nowNs) || waitedNs >= W)) {
+                    && !throttle.admits(submit.key().trader(), submits, nowNs)) {
                 host.count(RouterEvent.OVERLOADED);
                 CompletableFuture<T> refused = new CompletableFuture<>();
                 turnAway(submit, refused::completeExceptionally);
