@@ -20,6 +20,9 @@ import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +97,27 @@ class ConnectionRoomTest {
                     .isEqualTo(200);
         }
         assertThat(status(open(""), "GET /v1/me", carol)).isEqualTo(503);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
+    void aStreamGetsAPlaceThoughEverySpareConnectionAwaitsAnAnswer() throws IOException {
+        start(ENDLESS);
+        fillTheTradersPlaces();
+        String carol = addCarol();
+        Semaphore begun = new Semaphore(0);
+        server.front.onSubmit = () -> {
+            begun.release();
+            return new CompletableFuture<>();
+        };
+        for (int i = 0; i < 16; i++) {
+            String submit = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                    .formatted(i < 8 ? ALICE : BOB, TestServer.ORDER.length(), TestServer.ORDER);
+            sockets.get(i).getOutputStream().write(submit.getBytes(US_ASCII));
+        }
+        begun.acquireUninterruptibly(16);
+
+        assertThat(status(open(""), "GET /v1/stream", carol, UPGRADE)).isEqualTo(101);
     }
 
     @Test

@@ -15,14 +15,16 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One trader with one order, against three routers that say only what each test makes them say. */
+/** One order, against three routers that say only what each test makes them say. */
 class TradingFloorTest implements Dialer {
     private final World world = new World(1);
     private final Loop loop = world.machine("lab").start().newLoop("floor");
     private final List<String> record = new ArrayList<>();
     private final List<Request> requests = new ArrayList<>();
     private final List<Dial> dials = new ArrayList<>();
+    private int traders = 1;
     private int pausedRouter = -1;
     private CompletableFuture<Void> finished;
     private boolean onlyRouterZeroAnswers;
@@ -145,6 +147,36 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
+    void aRouterThatStreamsIsKeptWhileItsProbesAreLateAndLeftOnceItStops() {
+        start("iocShare=1");
+
+        pausedRouter = 0;
+        for (int i = 0; i < 10; i++) {
+            step(() -> dials.get(0).listener.streamed(heard(Status.WORKING)));
+        }
+        assertThat(dials).hasSize(1);
+
+        world.runFor(Duration.ofMillis(100));
+        assertThat(dials).extracting(Dial::router).containsExactly(0, 1);
+    }
+
+    @Test
+    @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
+    void oneFailedLineMovesOnlyItsOwnTrader() {
+        traders = 30;
+        start("iocShare=1");
+        assertThat(dials).hasSize(traders);
+
+        step(() -> dials.get(0).listener.down("reset"));
+        world.runFor(Duration.ofSeconds(1));
+
+        assertThat(dials.subList(traders, dials.size()))
+                .extracting(Dial::listener)
+                .containsOnly(dials.get(0).listener);
+    }
+
+    @Test
     void aCancelWaitsForTheAcknowledgementAndIsRepeatedUntilItIsKnownToBeSaved() {
         start("iocShare=0", "cancelShare=1", "gtdLifeMs=[1000, 1000]");
         world.runFor(Duration.ofSeconds(1));
@@ -195,6 +227,19 @@ class TradingFloorTest implements Dialer {
     }
 
     @Test
+    @ExpectedToFail(value = "journal/bugs/storm-over-tls-on-two-cores.md", withExceptions = AssertionError.class)
+    void aSubmitWaitsInTheClientAtMostOnceForEachRouter() {
+        start("iocShare=1");
+
+        for (int held = 0; held < requests.size(); held++) {
+            step(requests.get(held).answer::waits);
+            world.runFor(Duration.ofSeconds(6));
+        }
+
+        assertThat(requests).extracting(Request::router).doesNotHaveDuplicates();
+    }
+
+    @Test
     void theSharesOfAPlanHoldEachOfItsTradersOnceAndOneRoutersEach() {
         assertThat(new TradingFloor.Plan(1, 2, "").split(3))
                 .containsExactly(
@@ -205,9 +250,9 @@ class TradingFloorTest implements Dialer {
 
     private void start(String... orderKeys) {
         String text = """
-                {warmupSec: 0, durationSec: 1, traders: 1, orders: {perSec: 0, repeatShare: 0},
+                {warmupSec: 0, durationSec: 1, traders: %d, orders: {perSec: 0, repeatShare: 0},
                  events: [{atSec: 0, do: burst, contract: C0, orders: 1, withinMs: 0, side: buy}]}
-                """;
+                """.formatted(traders);
         List<String> sets =
                 List.of(orderKeys).stream().map(key -> "orders." + key).toList();
         TradingFloor floor = new TradingFloor(
