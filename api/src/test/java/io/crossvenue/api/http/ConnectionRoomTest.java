@@ -22,13 +22,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ConnectionRoomTest {
     private static final Duration FOR_EVER = Duration.ofHours(1);
@@ -111,8 +111,9 @@ class ConnectionRoomTest {
             return new CompletableFuture<>();
         };
         for (int i = 0; i < 16; i++) {
-            String submit = "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-                    .formatted(i < 8 ? ALICE : BOB, TestServer.ORDER.length(), TestServer.ORDER);
+            String submit =
+                    "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
+                            .formatted(i < 8 ? ALICE : BOB, TestServer.ORDER.length(), TestServer.ORDER);
             sockets.get(i).getOutputStream().write(submit.getBytes(US_ASCII));
         }
         begun.acquireUninterruptibly(16);
