@@ -55,3 +55,30 @@ We simulated `big-night`'s first rush on its three busiest contracts: 10,000 buy
 
 The second row also has a longer wait for refills, so its time does not compare with the first's. The third saved too little for the index that it needs, and was committed and reverted.
 We had expected repeated plans to be most of the cost. But an order has only three, and half of them send children.
+
+## The first rush, traced
+`4c5f2aad` had a p99 of 1,382 to 2,355 ms on `big-night`, where `674533ba` had once had 564 and 529, so we suspected a regression.
+The two alternated on 32 quiet cores, with a sampling profiler on, for 20 timed seconds that hold only the first rush. Every audit was clean.
+
+| Seed | `674533ba`: p99 to done, ms | Refused | `4c5f2aad`: p99 to done, ms | Refused |
+|---|--:|--:|--:|--:|
+| 770201 | 1,916 | 4 | Refused orders set it | 4,697 |
+| 770202 | 2,975 | 6 | Refused orders set it | 8,290 |
+| 770203 | 1,427 | 0 | 1,938 | 0 |
+
+The older code is as far from 564 on these seeds, and the two profiles are alike. **Only the newer code refused thousands, and we have not explained that.**
+Before the rush, every run had a p99 of 73 to 78 ms. In it, the hot shard's thread was 92 to 94% full, and nearly all of the tail was spent before the acknowledgement. So it is a queue for the thread, and no wait of the routing's.
+These are that thread's shares in its busiest four seconds, over the six runs. An entry includes what it calls.
+
+| Work | Share |
+|---|--:|
+| Deciding again for open orders | 20 to 30% |
+| New orders, with their first plan and the earlier orders that it wakes | 17 to 27% |
+| Committed entries, with sending their children | 15 to 16% |
+| Venues' messages | 14 to 17% |
+| Within those: both ledgers | 18 to 24% |
+| Within those: choosing what to take | 13 to 24% |
+| Within the ledgers: positions | 4 to 6% |
+| The watch over all contracts | 1 to 2% |
+
+Choosing cost most on seed 770202, where the divisions in a fee's rounding alone took 4 to 6% of the thread.
