@@ -51,6 +51,10 @@ Any other gets 504, with a text that says what to add. The cost falls on plain H
 | Refuse undated submits whenever an order may be unnamed | Not built. With a venue that cannot list, plain clients would be shut out for a week after every first start. |
 | Refuse them only past the bound | Chosen. |
 
+**That was too narrow,** as a reviewer showed. If another venue or a vouch has shown a loss, a waived venue very likely holds forgotten orders too, and their undated repeats still traded.
+The rule now covers the kind: a shard asks for a date whenever it knows of a loss within `retentionDays` and some order may be unnamed. That includes the bound, so `overflowMicros` and its stored field are deleted.
+A start that shows no loss still shuts out nobody. The rule errs towards refusing: a waiver in the week after an unrelated loss also asks for dates.
+
 A repeat that claims a new date, such as a command that is run again with the same id, is still taken at its word.
 
 **Tests.** `LostHistoryTest`, `ForgottenOrdersTest`, and `VenueAwayAtStartTest.noOrderThatAWaivedVenueMayHoldIsDenied`. `afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder` there shows the limit.

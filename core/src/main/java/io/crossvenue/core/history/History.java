@@ -51,9 +51,6 @@ public interface History {
     /** A lost order that a venue has, and that {@link #forgottenOrder} does not know, was made by this time. 0 if there can be none. */
     long unnamedThroughMicros();
 
-    /** When the shard last found more forgotten orders than it can name, or 0. */
-    long overflowMicros();
-
     /**
      * Whether an order that cannot be found may be such a lost one, from after this time. No loss need have shown, since the
      * venue that could show it may be unable to list. While the shard is closed, {@link #doubting} applies instead.
@@ -61,6 +58,9 @@ public interface History {
     default boolean mayLackOrdersSince(long micros) {
         return unnamedThroughMicros() > Math.max(0, micros) && !restart().closed();
     }
+
+    /** Whether a loss was declared after this time, and the venues may not have named all its orders. */
+    boolean lostUnnamedSince(long micros);
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
     String loss();

@@ -48,7 +48,6 @@ public final class HistoryIntegrity implements History {
     private boolean mayBePull;
     private ForgottenOrders forgotten;
     private long unnamedMicros;
-    private long overflowMicros;
 
     /** The rest of the ledger. */
     public interface Owner {
@@ -82,7 +81,6 @@ public final class HistoryIntegrity implements History {
         lastLossMicros = state.lastLossMicros();
         forgotten = ForgottenOrders.of(state.forgotten());
         unnamedMicros = state.unnamedMicros();
-        overflowMicros = state.overflowMicros();
         state.cancels().forEach(this::remember);
     }
 
@@ -100,8 +98,7 @@ public final class HistoryIntegrity implements History {
                 lastLossMicros,
                 mayBePull,
                 forgotten,
-                unnamedMicros,
-                overflowMicros);
+                unnamedMicros);
     }
 
     @Override
@@ -159,8 +156,10 @@ public final class HistoryIntegrity implements History {
     }
 
     @Override
-    public long overflowMicros() {
-        return overflowMicros;
+    public boolean lostUnnamedSince(long micros) {
+        // Names that were dropped for their age stay free, even if orders are later kept for longer.
+        boolean dropped = restart.unchecked().isEmpty() && !anyForgotten() && unnamedMicros == lastLossMicros;
+        return lastLossMicros > Math.max(0, micros) && mayLackOrdersSince(micros) && !dropped;
     }
 
     @Override
@@ -376,17 +375,11 @@ public final class HistoryIntegrity implements History {
         if (!news.isEmpty()) {
             forgotten = forgotten.plus(news);
         }
-        if (forgotten.orders() > ForgottenOrders.ORDERS_MAX) {
+        boolean full = forgotten.orders() > ForgottenOrders.ORDERS_MAX;
+        if (full) {
             forgotten = forgotten.withoutTheOldest();
-            overflowed(atMicros);
         }
-        return (untagged && unnamed(atMicros)) || !news.isEmpty();
-    }
-
-    public boolean overflowed(long atMicros) {
-        boolean later = atMicros > overflowMicros;
-        overflowMicros = Math.max(overflowMicros, atMicros);
-        return unnamed(atMicros) || later;
+        return ((untagged || full) && unnamed(atMicros)) || !news.isEmpty();
     }
 
     public boolean unnamed(long atMicros) {

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * @param mayBePull the only sign of {@code loss} is a cancel that the log lacks
  * @param forgotten see {@link ForgottenOrders}
  * @param unnamedMicros an order that was lost before this time may be missing from {@code forgotten}
- * @param overflowMicros when the shard last found more forgotten orders than it can name, or 0
  */
 public record HistoryState(
         long beganMicros,
@@ -38,10 +37,9 @@ public record HistoryState(
         long lastLossMicros,
         boolean mayBePull,
         List<Long> forgotten,
-        long unnamedMicros,
-        long overflowMicros) {
+        long unnamedMicros) {
     public static final HistoryState NONE =
-            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0, 0);
+            new HistoryState(0, 0, List.of(), Restart.NONE, 0, 0, null, List.of(), 0, 0, false, List.of(), 0);
 
     public HistoryState {
         forgotten = Objects.requireNonNullElse(forgotten, List.of());

@@ -110,12 +110,10 @@ public sealed interface HistoryCommand extends Command {
     }
 
     /** A venue cannot list its children, or some are too many to read, so a lost order may go unnamed. */
-    record Unlisted(boolean tooMany) implements HistoryCommand {
+    record Unlisted() implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return tooMany
-                    ? ledger.integrity().overflowed(atMicros)
-                    : ledger.integrity().unnamed(atMicros);
+            return ledger.integrity().unnamed(atMicros);
         }
     }
 

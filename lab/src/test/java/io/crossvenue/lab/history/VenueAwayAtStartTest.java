@@ -192,6 +192,40 @@ class VenueAwayAtStartTest {
                 .isTrue();
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    void onceALossHasShownAnUndatedRepeatOfAWaivedVenuesOrderDoesNotTradeAgain(boolean away, boolean powerCut) {
+        forgetATradeAtAlder();
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        if (away) {
+            routers.play(new VenueEvent.Cut(90.0));
+        }
+        adapter.cannotList = !away;
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(10_000);
+        setKill(false);
+        routers.runFor(1_000);
+        if (powerCut) {
+            start((disk, image) -> {});
+            routers.ask(front -> front.waive("ops", "alder", front.now()));
+            routers.runFor(10_000);
+        }
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(routers.ask(front -> front.submit(
+                                Routers.key("new"), Routers.buy(7), front.now().decidedAt(front.clockMicros())))
+                        .changed())
+                .isTrue();
+        if (away) {
+            routers.runFor(120_000);
+            setKill(false);
+            routers.runFor(1_000);
+            assertThat(repeat()).as("alder has named it").isEqualTo(Refusal.Kind.FORGOTTEN);
+            assertThat(routers.trade("undated", 7).filled()).isEqualTo(7_00);
+        }
+    }
+
     @Test
     void afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder() {
         adapter.cannotList = true;

@@ -207,7 +207,7 @@ final class VenueAudit implements MassStatus.Reader {
         if (history().restart().awaited().contains(venue)) {
             term.after(RETRY_NS, () -> passOnceWaived(venueMicros));
         } else {
-            term.leader.propose(new HistoryCommand.Unlisted(false));
+            term.leader.propose(new HistoryCommand.Unlisted());
             term.leader.propose(new HistoryCommand.Listed(venue, venueMicros));
         }
     }
@@ -219,7 +219,7 @@ final class VenueAudit implements MassStatus.Reader {
 
     /** Lists come oldest first, and the newest orders are the likeliest to be repeated. So the next covers half the time. */
     private void skipAhead(long asOfMicros) {
-        term.leader.propose(new HistoryCommand.Unlisted(true));
+        term.leader.propose(new HistoryCommand.Unlisted());
         skippedToMicros = asOfMicros - (asOfMicros - fromMicros) / 2;
         startAfter(0);
     }

@@ -108,7 +108,7 @@ public final class EntryDeadline {
 
     /** A submit that says that it was decided before a loss may have made a lost order which no venue has named. */
     void requireNoLostRepeat(Terms terms, Timing timing) {
-        requireDateAfterOverflow(terms, timing);
+        requireDateAfterLoss(terms, timing);
         long unnamedMicros = term.leader.ahead().history().unnamedThroughMicros();
         if (unnamedMicros != 0 && timing.fixed() && timing.date().earliestMicros() <= unnamedMicros) {
             throw new Refusal(
@@ -118,10 +118,9 @@ public final class EntryDeadline {
         }
     }
 
-    /** Once a shard has forgotten more orders than it can name, only its sender can say that a submit is new. */
-    private void requireDateAfterOverflow(Terms terms, Timing timing) {
-        long overflowMicros = term.leader.ahead().history().overflowMicros();
-        if (overflowMicros == 0 || overflowMicros < keptSinceMicros()) {
+    /** Once a shard knows of a loss and cannot name every lost order, only its sender can say that a submit is new. */
+    private void requireDateAfterLoss(Terms terms, Timing timing) {
+        if (!term.leader.ahead().history().lostUnnamedSince(keptSinceMicros())) {
             return;
         }
         FixOrigin fix = terms.options().fix();
@@ -129,7 +128,7 @@ public final class EntryDeadline {
         if (!saysWhen) {
             throw new Refusal(
                     Kind.FORGOTTEN,
-                    "the cluster has lost more orders than it can name, and this may repeat one, so it is not entered. "
+                    "the cluster has lost orders that it cannot name, and this may repeat one, so it is not entered. "
                             + (fix == null
                                     ? "Send new orders with a Crossvenue-Decided header"
                                     : "Send new orders without PossDupFlag(43) or PossResend(97)")
