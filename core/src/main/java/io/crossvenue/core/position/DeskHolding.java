@@ -68,6 +68,6 @@ public record DeskHolding(long size, OpenSizes tradable, List<String> traders, R
     }
 
     boolean isEmpty() {
-        return traders.isEmpty() && tradable.isEmpty();
+        return tradable.isEmpty() && traders.isEmpty();
     }
 }

@@ -17,6 +17,9 @@ final class Portfolio {
     private RetiredTotal retired;
     private boolean shared;
 
+    /** An order changes its row several times, and a search would read a name at each step. */
+    private int lastPut;
+
     Portfolio(List<String> contracts, List<byte[]> rows, RetiredTotal retired) {
         this.contracts = contracts.toArray(String[]::new);
         this.rows = rows.toArray(byte[][]::new);
@@ -70,6 +73,7 @@ final class Portfolio {
     /** Null removes the contract's row. */
     void put(String contract, byte @Nullable [] row) {
         int place = find(contract);
+        lastPut = place < 0 ? ~place : place;
         if (place >= 0 && row != null) {
             rows[place] = row;
         } else if (place >= 0) {
@@ -86,7 +90,9 @@ final class Portfolio {
     }
 
     private int find(String contract) {
-        return Arrays.binarySearch(contracts, 0, count, contract);
+        return lastPut < count && contracts[lastPut].equals(contract)
+                ? lastPut
+                : Arrays.binarySearch(contracts, 0, count, contract);
     }
 
     private void shift(int from, int by) {

@@ -14,6 +14,8 @@ final class PositionTable {
     /** An array's header and padding, and the references to a row in its portfolio and its contract. */
     private static final int ROW_OVERHEAD_BYTES = 36;
 
+    private static final int RECENT_SLOTS = 256;
+
     /**
      * Statements need a retired position until its contract's name is freed. It is kept under this prefix, which no name has
      * and which sorts before all of them.
@@ -26,9 +28,9 @@ final class PositionTable {
     private long hash;
     private long bytes;
 
-    // An order's fills come together, so the row that was written last is often the next to be read.
-    private byte @Nullable [] lastRow;
-    private TraderPosition lastWritten = TraderPosition.NONE;
+    // An order's fills soon follow it, so the rows that were written last are kept decoded, each in its trader's slot.
+    private final byte[][] recentRows = new byte[RECENT_SLOTS][];
+    private final TraderPosition[] recent = new TraderPosition[RECENT_SLOTS];
 
     PositionTable(PositionState state) {
         venues = new ArrayList<>(state.venues());
@@ -60,7 +62,7 @@ final class PositionTable {
 
     TraderPosition get(String trader, String contract) {
         Portfolio own = traders.get(trader);
-        return read(own == null ? null : own.get(contract));
+        return read(trader, own == null ? null : own.get(contract));
     }
 
     DeskHolding in(String contract) {
@@ -97,12 +99,12 @@ final class PositionTable {
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
         Portfolio own = changeable(trader);
         byte[] old = own.get(contract);
-        TraderPosition was = read(old);
+        TraderPosition was = read(trader, old);
         TraderPosition now = change.apply(was);
         byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues);
         own.put(contract, row);
-        lastRow = row;
-        lastWritten = now;
+        recentRows[slotOf(trader)] = row;
+        recent[slotOf(trader)] = now;
         count(trader, contract, old, -1);
         count(trader, contract, row, 1);
         sum(trader, contract, was, now);
@@ -132,8 +134,13 @@ final class PositionTable {
         contracts.remove(keptAs);
     }
 
-    private TraderPosition read(byte @Nullable [] row) {
-        return row != null && row == lastRow ? lastWritten : PositionFormat.read(row, venues);
+    private TraderPosition read(String trader, byte @Nullable [] row) {
+        int slot = slotOf(trader);
+        return row != null && row == recentRows[slot] ? recent[slot] : PositionFormat.read(row, venues);
+    }
+
+    private static int slotOf(String trader) {
+        return trader.hashCode() & (RECENT_SLOTS - 1);
     }
 
     private Portfolio changeable(String trader) {
