@@ -23,6 +23,9 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
     public static final List<String> FRUGAL =
             List.of("-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC", "-Xms128m", "-Xmn64m", "-Xmx1g");
 
+    /** On fewer cores, the venues' and the load's optimising compilers would crowd out cold routers. See journal/cold-on-few-cores.md. */
+    private static final int OPTIMISING_CORES_MIN = 9;
+
     private static final int SHARE_MIN = 4;
     private static final String COLLECTOR = "-XX:\\+Use\\w+GC";
 
@@ -44,7 +47,12 @@ public record Jvms(String mainClass, List<String> routerOptions, List<String> ot
 
     /** A venue or a load. */
     List<String> other(String role, int routers, Path scratch, List<String> arguments) {
-        return command(role, cores(routers, routers), otherOptions, scratch, arguments);
+        List<String> options = new ArrayList<>();
+        if (Runtime.getRuntime().availableProcessors() < OPTIMISING_CORES_MIN) {
+            options.add("-XX:TieredStopAtLevel=1");
+        }
+        options.addAll(otherOptions);
+        return command(role, cores(routers, routers), options, scratch, arguments);
     }
 
     private List<String> command(
