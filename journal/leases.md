@@ -85,6 +85,16 @@ A cancel is never refused for room, so a session with 10,000 unanswered cancels,
 
 The bytes are bounded at 2 MiB, which is hours of heartbeats. Past that the socket is not read, and after a third of the lease the engine is logged out. A live one renews with its next Logon, and replays what was not handled.
 
+That was not enough on real processes. Each waiting cancel asked again every 250 ms, so 14,000 resent ones for a shard with no majority filled their API thread on two crowded cores. Its sockets went unread for 8 to 13 s.
+In three runs of three, the engine and a bystander lost their leases. On four quiet cores neither did.
+
+| Option | Verdict |
+|---|---|
+| Park the repeats until the shard has a leader | Not built. A flood or a message limit also causes repeats, and has no such signal. |
+| Let 256 at a time count down, and free two more for each that is settled | Chosen (`Repeats`), for orders, cancels, replacements and mass cancels. Fewer than 256 behave as before. |
+
+In one run of the same story, seed and number of cores, both leases held, and all 14,000 were answered 2.9 s after the shard's return.
+
 ## While no Logon can succeed
 
 With shard 0 down, every router shut its FIX port. An engine whose router had died could not be heard, so its lease lapsed on the shards that worked.

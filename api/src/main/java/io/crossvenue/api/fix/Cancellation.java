@@ -45,6 +45,7 @@ record Cancellation(ChangeRequest request, ApplicationRequest.Cancel message, Su
         }
         context.calls()
                 .change(
+                        request.shard(),
                         () -> context.front()
                                 .cancel(
                                         context.trader(),

@@ -30,6 +30,10 @@ record ChangeRequest(
         return message.origin();
     }
 
+    int shard() {
+        return sessionContext.front().shardOf(message.target().symbol());
+    }
+
     /**
      * Its date as it is stored. A message that seems old may instead come from a clock that has been set back, so its date
      * runs up to its arrival, unless that clock shows otherwise. Ask as soon as it has come.
@@ -111,7 +115,12 @@ record ChangeRequest(
     void lookUp(Subject subject, Consumer<Order> found, Consumer<Refusal> refused) {
         sessionContext
                 .calls()
-                .change(() -> find(subject), origin().resent(), found, (refusal, inDoubt) -> refused.accept(refusal));
+                .change(
+                        shard(),
+                        () -> find(subject),
+                        origin().resent(),
+                        found,
+                        (refusal, inDoubt) -> refused.accept(refusal));
     }
 
     /** A resent cancel may have taken effect by a name that has lapsed since. Its order then has the cancel's own ClOrdID. */

@@ -18,6 +18,7 @@ final class ClusterRequests {
     private final SessionTasks tasks;
     private final ReportedOrders reportedOrders;
     private final Reporter reporter;
+    private final Repeats<Integer> repeats;
     private final Map<Long, CompletableFuture<?>> underWay = new HashMap<>();
 
     /** Hears a refusal, and whether any attempt or copy may have reached a leader unanswered. */
@@ -29,6 +30,7 @@ final class ClusterRequests {
         this.tasks = tasks;
         this.reportedOrders = reportedOrders;
         this.reporter = reporter;
+        repeats = new Repeats<>(tasks.loop());
     }
 
     SessionTasks tasks() {
@@ -84,18 +86,37 @@ final class ClusterRequests {
      * Makes a change that is safe to repeat. Once any attempt may have been saved, here or on another router, a passing
      * refusal proves nothing, so the change is repeated until a leader answers.
      */
-    <T> void change(Supplier<CompletableFuture<T>> request, boolean inDoubt, Consumer<T> saved, Refused refused) {
-        call(request, saved, refusal -> {
-            if (leavesDoubt(refusal, inDoubt)) {
-                retry(() -> change(request, true, saved, refused));
-            } else {
-                refused.accept(refusal, inDoubt);
-            }
-        });
+    <T> void change(
+            int shard, Supplier<CompletableFuture<T>> request, boolean inDoubt, Consumer<T> saved, Refused refused) {
+        call(
+                request,
+                answer -> {
+                    settled(shard);
+                    saved.accept(answer);
+                },
+                refusal -> {
+                    if (!passing(refusal)) {
+                        settled(shard);
+                    }
+                    if (leavesDoubt(refusal, inDoubt)) {
+                        repeat(shard, RETRY_NS, () -> change(shard, request, true, saved, refused));
+                    } else {
+                        refused.accept(refusal, inDoubt);
+                    }
+                });
     }
 
     static boolean leavesDoubt(Refusal refusal, boolean inDoubt) {
         return inDoubt ? passing(refusal) : refusal.kind() == Refusal.Kind.OUTCOME_UNKNOWN;
+    }
+
+    /** The attempt takes its turn among the session's other {@link Repeats} for this shard. */
+    void repeat(int shard, long waitNs, Runnable attempt) {
+        repeats.later(shard, waitNs, () -> tasks.run(attempt));
+    }
+
+    void settled(int shard) {
+        repeats.settled(shard);
     }
 
     void retry(Runnable attempt) {

@@ -15,14 +15,16 @@ final class LeftCancels {
     static final int PER_TRADER_MAX = 20_000;
 
     private final Host host;
-    private final Loop loop;
+    private final Repeats<TraderOnShard> repeats;
     private final Map<String, Integer> byTrader = new HashMap<>();
 
     record Cancel(ChangeRequest request, CompletableFuture<Subject> about) {}
 
+    private record TraderOnShard(String trader, int shard) {}
+
     LeftCancels(Host host, Loop loop) {
         this.host = host;
-        this.loop = loop;
+        repeats = new Repeats<>(loop);
     }
 
     /** @param callsEnded completes once the session's calls have ended, since one may be the cancel's own order */
@@ -39,6 +41,8 @@ final class LeftCancels {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void attempt(OrderFinder finder, Cancel cancel, Subject subject) {
         String cancelId = cancel.request().origin().id();
+        TraderOnShard line =
+                new TraderOnShard(finder.trader().name(), cancel.request().shard());
         finder.findOrRuleOut(subject)
                 .thenCompose(cancel.request()::unlessLeftBehind)
                 .thenCompose(order -> cancel.request().meantAnother(order)
@@ -50,8 +54,9 @@ final class LeftCancels {
                     if (refusal != null
                             && ClusterRequests.passing(refusal)
                             && refusal.code() != RefusalCode.SUPERSEDED) {
-                        loop.schedule(ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));
+                        repeats.later(line, ClusterRequests.RETRY_NS, () -> attempt(finder, cancel, subject));
                     } else {
+                        repeats.settled(line);
                         byTrader.computeIfPresent(finder.trader().name(), (name, n) -> n == 1 ? null : n - 1);
                     }
                 });

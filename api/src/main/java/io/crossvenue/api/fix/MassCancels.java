@@ -39,7 +39,7 @@ final class MassCancels {
     private static final int NOT_SUPPORTED = 0;
 
     private final Front front;
-    private final Loop loop;
+    private final Repeats<String> repeats;
     private final Map<String, Integer> byTrader = new HashMap<>();
 
     /** The newest unanswered cancel of each series. It stops and bars all that the older ones do. */
@@ -63,7 +63,7 @@ final class MassCancels {
 
     MassCancels(Front front, Loop loop) {
         this.front = front;
-        this.loop = loop;
+        repeats = new Repeats<>(loop);
     }
 
     /** Runs the task once the request has been answered. */
@@ -106,7 +106,7 @@ final class MassCancels {
                 .whenComplete((saved, failure) -> {
                     Refusal refusal = failure == null ? null : ClusterRequests.refusalIn(failure);
                     if (refusal != null && ClusterRequests.passing(refusal)) {
-                        loop.schedule(ClusterRequests.RETRY_NS, () -> repeatOrGiveUp(cancel));
+                        repeats.later(cancel.orders.trader(), ClusterRequests.RETRY_NS, () -> repeatOrGiveUp(cancel));
                     } else {
                         finish(
                                 cancel,
@@ -134,6 +134,7 @@ final class MassCancels {
 
     private void finish(Pending cancel, Runnable answer) {
         byTrader.computeIfPresent(cancel.orders.trader(), (trader, count) -> count == 1 ? null : count - 1);
+        repeats.settled(cancel.orders.trader());
         newest.remove(cancel.series(), cancel.request.origin());
         cancel.session.calls().tasks().run(() -> {
             answer.run();

@@ -208,6 +208,7 @@ final class OrderEntry {
     @SuppressWarnings("FutureReturnValueIgnored")
     private void keepTrying(Terms terms, long waitNs) {
         if (!toldPending) {
+            known.thenRun(() -> sessionContext.calls().settled(shard()));
             sessionContext.host().count(FixEvent.OUTCOME_UNKNOWN);
             ReportedOrders told = sessionContext.reportedOrders();
             // Pending New would take back whatever the session has told of the order.
@@ -224,7 +225,11 @@ final class OrderEntry {
             retryDue = null;
             attempt(terms);
         }));
-        tasks.later(waitNs, () -> due.complete(true));
+        sessionContext.calls().repeat(shard(), waitNs, () -> due.complete(true));
+    }
+
+    private int shard() {
+        return sessionContext.front().shardOf(key.contract());
     }
 
     private void lookUp(Refusal refusal, Runnable unknown, Runnable unanswered) {

@@ -74,6 +74,7 @@ final class Replacement {
         sessionContext
                 .calls()
                 .change(
+                        request.shard(),
                         () -> attempt(order, amendment, timing),
                         inDoubt,
                         accepted -> saved(accepted.order(), accepted.changed()),
@@ -159,6 +160,7 @@ final class Replacement {
         sessionContext
                 .calls()
                 .change(
+                        request.shard(),
                         () -> sessionContext.finder().ruleOut(own, null),
                         true,
                         named -> {

@@ -7,6 +7,8 @@ import io.crossvenue.api.CutOff;
 import io.crossvenue.core.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Mass cancels and leases in the cases that a healthy cluster seldom shows. */
 class BotSessionTest {
@@ -216,6 +218,25 @@ class BotSessionTest {
         RawTrader leased = leaveUnanswered(cancels);
 
         cluster.answers.open();
+        heartbeat(leased, 2);
+
+        assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(cancels);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 9_000})
+    void cancelsThatWaitForAShardCostTheSameHoweverManyTheyAre(int cancels) {
+        RawTrader leased = logOnWithLease();
+        cluster.down = true;
+        for (int n = 0; n < cancels; n++) {
+            leased.queue("F", "97=Y|11=c" + n + "|41=none|37=K777|55=SNOW|54=1");
+        }
+        heartbeat(leased, 2);
+        int before = cluster.calls;
+        heartbeat(leased, 1);
+        assertThat(cluster.calls - before).isBetween(2 * Repeats.TIMED_MAX, 6 * Repeats.TIMED_MAX);
+
+        cluster.down = false;
         heartbeat(leased, 2);
 
         assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(cancels);

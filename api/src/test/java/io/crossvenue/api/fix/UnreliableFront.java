@@ -18,6 +18,7 @@ abstract class UnreliableFront extends FixOnlyFront {
     /** How the next calls fail. */
     final Deque<Failure> failures = new ArrayDeque<>();
 
+    int calls;
     boolean down;
     /** Sessions can be neither opened nor saved. */
     boolean sessionsDown;
@@ -95,6 +96,7 @@ abstract class UnreliableFront extends FixOnlyFront {
 
     @SuppressWarnings("FutureReturnValueIgnored")
     <T> CompletableFuture<T> call(Supplier<T> work) {
+        calls++;
         int fault = faults == null ? -1 : faults.nextInt(30);
         if (fault < 0 || fault > 3) {
             return arrive(work);
