@@ -189,6 +189,12 @@ final class Parent {
             return restedAt != Line.NEVER ? restedAt : done == null ? Spans.FOR_EVER : done.t;
         }
 
+        /** Its place among its order's children, from 1. It is 0 if its id is malformed. */
+        int number() {
+            String digits = order.id.substring(order.id.lastIndexOf('-') + 1);
+            return digits.matches("[0-9]{1,9}") ? Integer.parseInt(digits) : 0;
+        }
+
         @Override
         public String toString() {
             return order.id + " at " + order.venue;

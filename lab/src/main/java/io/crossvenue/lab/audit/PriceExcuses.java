@@ -19,6 +19,9 @@ final class PriceExcuses {
     /** An order that waits for held size ends this long before its time is up, and its trader may hear as much later. */
     private static final long LAST_LOOK_MICROS = 100_000;
 
+    /** A router allows a child at least this long for its commit, before its last time of entry. */
+    private static final long ENTRY_WINDOW_MIN_MICROS = 16_000;
+
     private final RunFacts run;
     private final BestPrices prices;
     private final OwnOffers own;
@@ -142,10 +145,12 @@ final class PriceExcuses {
                 .sum();
     }
 
-    /** A share waited for that book, and then did at least as well. It waited for a colleague, a standing claim, a feed or a silent venue. */
+    /** A share waited for that book, and then did at least as well. It waited for a colleague, a standing claim, a feed, a silent venue or a child that never left. */
     private long betteredAfterAWait(Miss miss, long t) {
         long lastDearerAt = dearerSentAt(miss).max().orElse(t);
-        long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1) || own.justJoined(miss, t)
+        long awaited = run.venue(miss.side().venue()).silent.meets(t, t + 1)
+                        || own.justJoined(miss, t)
+                        || besideAnUnsentChild(miss, t)
                 ? Long.MAX_VALUE
                 : claims.standing(miss, t, t)
                         .filter(claim -> claim.toldAt() >= lastDearerAt)
@@ -153,6 +158,26 @@ final class PriceExcuses {
                         .sum();
         return Math.max(
                 betteredAfter(miss, own.firstLeftAt(miss)), Math.min(awaited, betteredAfter(miss, lastDearerAt)));
+    }
+
+    /**
+     * Whether the order's first round, which left then, had a child that no venue got, and was so late that the child could
+     * have missed its last time of entry at the venue passed over. Children are numbered in turn, so that leaves a gap.
+     */
+    private boolean besideAnUnsentChild(Miss miss, long t) {
+        List<Child> children = miss.parent().children;
+        int firstOfNextRound = children.stream()
+                .filter(child -> child.sentAt() > t)
+                .mapToInt(Child::number)
+                .min()
+                .orElse(0);
+        return run.venue(miss.side().venue()).hasDeadlines()
+                && t - miss.submit().t >= ENTRY_WINDOW_MIN_MICROS
+                && children.stream().noneMatch(child -> child.sentAt() < t)
+                && children.stream()
+                                .filter(child -> child.number() < firstOfNextRound)
+                                .count()
+                        < firstOfNextRound - 1;
     }
 
     /** When the order sent each child that paid more than the price passed over. */

@@ -29,18 +29,21 @@ final class TiedSize {
     /**
      * The children that left in time and gave size back too late.
      *
-     * @param endedShort an order that ended short is not excused for going back to a venue whose usual trip it had no time for
+     * @param endedShort an order that ended short is not excused for going back, after a miss, to a venue whose usual trip it had no time for
      */
     List<Child> children(boolean endedShort) {
         return parent.children.stream()
                 .filter(child -> child.filled < child.size && !sentTooLate(child) && toldAt(child) >= lastSendAt)
-                .filter(child -> heldUp(child) || (endedShort ? firstAtItsVenue(child) : !missedTwiceBefore(child)))
+                .filter(child -> heldUp(child) || (endedShort ? !followsAMiss(child) : !missedTwiceBefore(child)))
                 .toList();
     }
 
-    private boolean firstAtItsVenue(Child child) {
+    /** A child that filled whole gave no cause to doubt its venue. */
+    private boolean followsAMiss(Child child) {
         return parent.children.stream()
-                .noneMatch(other -> other.order.venue.equals(child.order.venue) && endedAt(other) < child.sentAt());
+                .anyMatch(other -> other.order.venue.equals(child.order.venue)
+                        && other.filled < other.size
+                        && endedAt(other) < child.sentAt());
     }
 
     /** An offer on which two children have found nothing is no reason to give up the last chance of another. */

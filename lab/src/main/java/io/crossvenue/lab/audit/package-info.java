@@ -85,12 +85,12 @@
  *   <li>What stood behind one of the desk's orders. All the size that has left the level since that order joined may
  *       have been in front of it.
  *   <li>What the order filled as cheaply after it had waited there for a colleague, a standing claim, a feed or a
- *       silent venue.
+ *       silent venue, or after a first round so late that one of its children could no longer enter there.
  * </ul>
  *
  * <p>An order with {@code workForMs: 0} is not judged, and nor is a time near a fault, a kill switch or the venue's
  * message limit. Size that was out with a child until the other venue could no longer be reached counts as filled at
- * that child's price. If the order ended short, the child must have been its first on that venue, or held up. A lost
+ * that child's price. If the order ended short, no earlier child may have missed there, unless this one was held up. A lost
  * child is out for a round trip on an {@code ordered} venue, and for two and the status lag on a {@code deadline} one.
  * After a vague reject, a child is out until a query could answer. Only the simulator knows all of those, so real runs
  * are not judged. {@code BestSplitTest} compares whole splits with a search of every one.

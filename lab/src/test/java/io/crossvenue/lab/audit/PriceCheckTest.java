@@ -23,6 +23,9 @@ class PriceCheckTest {
         return Stream.of(
                 named("a fraction was left, and birch trades fractions", leaves("99.08", true)),
                 named("a whole contract was left beside a fraction", leaves("98.08", false)),
+                named("a late first round left no child unsent", lateFirstRound(5_050, 1, "0.49")),
+                named("a prompt first round left a child unsent", lateFirstRound(5_002, 2, "0.49")),
+                named("an unsent child's size did worse", lateFirstRound(5_050, 2, "0.52")),
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
@@ -150,6 +153,8 @@ class PriceCheckTest {
 
     static Stream<Named<RunRecords>> explained() {
         return Stream.of(
+                named("an unsent child's size did better", lateFirstRound(5_050, 2, "0.49")),
+                named("it went back to a far venue that had filled it", goesBackAfterAFill()),
                 named("birch had too little cash", withFreeCash("0.40")),
                 named("a close held nothing on birch", closesAShortOn("alder")),
                 named("birch had left its trader's close unanswered", besideAClose(4_000, "withheld")),
@@ -273,6 +278,23 @@ class PriceCheckTest {
                 .done(5_003, "alder", "L-1", "filled");
     }
 
+    /** Birch keeps deadlines, and offers 50 at 0.50. The first child that any venue gets has this number, and pays 0.52. */
+    private static RunRecords lateFirstRound(long ms, int number, String secondPrice) {
+        String keys = "'contract':'C0','side':'sell','price':'0.50','size':50,'fee':'0.01','worstFee':'0.01','from':0";
+        String first = "L-" + number;
+        String second = "L-" + (number + 1);
+        return submitted(IOC)
+                .line("venues/birch.jsonl", 0, "state", terms("deadline", 0))
+                .child(ms, "alder", first, 50)
+                .fill(ms + 1, "alder", first, 50, "0.52", "0")
+                .done(ms + 1, "alder", first, "filled")
+                .child(ms + 5, "alder", second, 50)
+                .fill(ms + 6, "alder", second, 50, secondPrice, "0")
+                .done(ms + 6, "alder", second, "filled")
+                .report(ms + 8, "L", "filled", 100)
+                .line("venues/birch.jsonl", 6_000, "best", keys);
+    }
+
     /** Birch offers 50 at 0.50 throughout. */
     private static RunRecords secondRound(RunRecords firstRound, String price) {
         String keys = "'contract':'C0','side':'sell','price':'0.50','size':50,'fee':'0.01','worstFee':'0.01','from':0";
@@ -336,6 +358,19 @@ class PriceCheckTest {
         return records.venue(5_850, "alder", "order", "L-2", keys)
                 .done(endMs, "alder", "L-2", "rejected")
                 .report(Math.max(endMs, 6_001) + 1, "L", "cancelled", 0);
+    }
+
+    private static RunRecords goesBackAfterAFill() {
+        String state = "'finality':'ordered','expiry':'none','roundTripMicros':";
+        return offer(submitted(IOC + ",'workForMs':1000"), "0.50", 4_000, 8_000)
+                .line("venues/alder.jsonl", 0, "state", state + 200_000)
+                .line("venues/birch.jsonl", 0, "state", state + 50_000)
+                .child(5_002, "alder", "L-1", 10)
+                .fill(5_100, "alder", "L-1", 10, "0.50", "0")
+                .done(5_100, "alder", "L-1", "filled")
+                .venue(5_850, "alder", "order", "L-2", TAKER + ",'size':90")
+                .done(5_990, "alder", "L-2", "rejected")
+                .report(6_002, "L", "cancelled", 10);
     }
 
     /** The last try at alder's offer ends when birch can no longer be reached. */
