@@ -14,7 +14,6 @@ Each argument gives two situations in which the routers see the same and should 
 | An undated repeat of a forgotten order, when only a waived venue knows of its shard's loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | A pull's router dies before it reaches a leader | If the shard had no child, or was cancelling each itself, [the others see the same](bugs/pull-hidden-by-a-logged-cancel.md) with and without the pull. | Any other pulled child stops the shard, and so does the router's return. |
-| Another firm's size stands exactly where the desk expects its own, or claimed size | The feed and the reports are the same in [each of three pairs of histories](size-in-doubt.md#what-cannot-be-told-apart). To wait in both would cost the order its next best price in the usual one. | A claim lapses after 1.25 round trips and 10 ms. A resting child's size is known at its report, or at the answer to a query. |
 
 Other limits have arguments of their own:
 
@@ -27,12 +26,13 @@ Other limits have arguments of their own:
 
 ## Limits that follow from our design
 
-Another design could avoid these, so [the known issues](../docs/known-issues.md#limits-in-rare-cases) list them as limits. The arguments hold only while FIX sessions are kept on shard 0, and a refused ClOrdID may be used again at once.
+Another design could avoid these, so [the known issues](../docs/known-issues.md#limits-in-rare-cases) list them as limits. The arguments hold only while FIX sessions are kept on shard 0, claims are firm, and a refused ClOrdID may be used again at once.
 
 | Limit | Why this design has no fix | What limits the harm |
 |---|---|---|
 | Routers that are cut off together from shard 0 keep their FIX sessions | They [hear the same](bugs/sessions-deaf-to-shard-0.md) whether the others are dead or trading. If they are dead, a Logout ends every way to cancel. | No report is lost or wrong. Each comes once the partition ends. |
 | Another SenderCompID's order takes a refused ClOrdID | A refused name may be used again at once. The other engine's message may have waited in the network since before the refusal, or have been sent after it. No sequence number orders two engines' messages, and their clocks need not agree. | The refusal claims nothing about other engines, and every session hears of the order. |
 | A held-up FIX cancel with a wrong SendingTime ends a later order of its name | Its bytes and its arrival are those of a prompt cancel of that order, which must be obeyed. | An OrderID in the cancel. An order from a later Logon of the same engine is always spared. |
+| Another firm's size stands exactly where the desk expects its own, or claimed size | The feed and the reports are the same in [each of three pairs of histories](size-in-doubt.md#what-cannot-be-told-apart). To wait in both would cost the order its next best price in the usual one. | A claim lapses after 1.25 round trips and 10 ms. A resting child's size is known at its report, or at the answer to a query. |
 
 The same goes for [cancels after a power cut, with a shard still down](desk-leads.md). They wait because any shard may have saved a key's revocation.

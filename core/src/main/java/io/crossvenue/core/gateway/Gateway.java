@@ -74,6 +74,9 @@ public final class Gateway {
         /** One of the order's children has now waited long for an answer, has had one, or may not come back whole. */
         void waitChanged(long order);
 
+        /** The venue has not told of the child for {@link #STUCK_NS}. It may be said again. */
+        void unacknowledged(long order, String childId);
+
         /** The child has become {@link Gateway#absent}. It may still arrive, so its size is not free. */
         void absent(long order, String childId, int queries);
 

@@ -313,6 +313,9 @@ final class StatusPoller {
         }
         long untilStuckNs = Gateway.STUCK_NS - Math.max(0, watch.waitedNs(time.nowNs()));
         if (untilStuckNs <= 0) {
+            if (!watch.acknowledged) {
+                listener.unacknowledged(watch.order, watch.venueOrder.childId());
+            }
             listener.waitChanged(watch.order);
         }
         watch.asleep = session == null || scheduler.waitsToAsk(watch);

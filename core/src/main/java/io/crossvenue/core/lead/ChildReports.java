@@ -177,6 +177,11 @@ final class ChildReports implements Gateway.Listener {
     }
 
     @Override
+    public void unacknowledged(long order, String childId) {
+        withChild(order, childId, routing.effects::absent);
+    }
+
+    @Override
     public void absent(long number, String childId, int queries) {
         withChild(number, childId, (order, child) -> {
             routing.effects.absent(order, child);

@@ -147,7 +147,10 @@ final class Claims {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
         Long before = totals.othersBefore.get(cost);
-        return growth > 0 && growth == totals.joining.at(cost) && before != null && before == others;
+        return growth > 0
+                && growth == totals.joining.at(cost)
+                && before != null
+                && before == others - totals.left.at(cost);
     }
 
     void forgetOthers(Side taker, int price) {
@@ -245,6 +248,14 @@ final class Claims {
         return newest != null && !newest.ended;
     }
 
+    /** The owner has gone, and its claims run out by themselves: as they were timed, or else at that moment. */
+    void disown(String owner, Moment atLatest) {
+        if (arrival(owner) == null) {
+            arrives(owner, atLatest);
+        }
+        byOwner.remove(owner);
+    }
+
     void release(String owner) {
         for (Claim claim = byOwner.remove(owner); claim != null; claim = claim.earlier) {
             if (!claim.ended) {
@@ -261,9 +272,14 @@ final class Claims {
 
     /** Whether the feed shows the desk's resting children at this price as they are. */
     boolean showsOwn(Side taker, int price) {
+        return left(taker, price) == 0 && showsAtLeastOwn(taker, price);
+    }
+
+    /** The same, except that it may also show size that has left them. */
+    boolean showsAtLeastOwn(Side taker, int price) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
-        return totals.left.at(cost) == 0 && totals.joining.at(cost) == 0 && totals.leaving.at(cost) == 0;
+        return totals.joining.at(cost) == 0 && totals.leaving.at(cost) == 0;
     }
 
     /** Ends the claims that the feed has passed, and puts in doubt those whose effect it may show. */

@@ -138,7 +138,9 @@ public final class OwnBook {
     /** The most that a displayed level can have of a resting child, beside the desk's children that are queued behind it. */
     public long mostShownOf(Own resting, long displayed) {
         OwnLevel level = restingAt(resting.side(), resting.price());
-        if (level == null || displayed >= level.total() || !showsOwn(resting.side(), resting.price())) {
+        if (level == null
+                || displayed >= level.total()
+                || (claims != null && !claims.showsAtLeastOwn(resting.side().opposite(), resting.price()))) {
             return displayed;
         }
         long gone = level.shortfallReaching(resting, level.total() - displayed);
@@ -244,6 +246,13 @@ public final class OwnBook {
     /** The feed may not show this new resting child yet, so as much size at its price may be other firms'. */
     public void markJoining(Own resting, long size) {
         doubt(resting.id(), Claims.Kind.JOINING, resting, size, Long.MIN_VALUE);
+    }
+
+    /** The child ended then. The feed may still have to show that it came, before it shows that it went. */
+    public void joinedBy(Own resting, Moment ended) {
+        if (claims != null) {
+            claims.disown(resting.id(), ended);
+        }
     }
 
     /** The same for size that the desk withdraws, from the first time at which it can have left. */

@@ -322,6 +322,20 @@ class OlderOrdersFirstTest {
         assertThat(shard.a.cancels).containsExactly(shard.a.child());
     }
 
+    @Test
+    void evenJustAfterAReportedPartFill() {
+        shard.restOnA();
+        String first = shard.a.child().childId();
+        shard.restOnA();
+        feedShowsAtTheChildsPrice(200);
+        shard.waitMillis(10);
+        shard.a.says(partFill(first, 30));
+        showsUndated(100);
+        offerTwoLevels();
+
+        assertThat(shard.a.cancels).containsExactly(shard.a.child());
+    }
+
     /** The router hears the same if the first 100 were the child, it filled, and its report is late. */
     @Test
     void aLiveChildKeepsItsTurnIfOtherSizeCameAndWentBeforeIt() {

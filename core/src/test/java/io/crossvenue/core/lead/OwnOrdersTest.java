@@ -112,6 +112,14 @@ class OwnOrdersTest {
                 .containsExactly(5_500);
     }
 
+    @ParameterizedTest
+    @CsvSource({"48, 5500", "937, 6200"})
+    void aTakerPassesALostChildWhoseLevelIsTooSmallToHoldIt(int shown, int price) {
+        loseASellOf(937, Guarantees.ALL, 5_000);
+
+        assertThat(pricesTakenBeside(shown, 400)).containsExactly(price);
+    }
+
     /** A status that lags by 5 s says nothing of the child. */
     @ParameterizedTest
     @CsvSource({

@@ -271,6 +271,22 @@ class SharedLevelTest {
     }
 
     @Test
+    void aColleagueThatCameAndWentIsInNoDoubtOnceTheFeedShowsItsComing() {
+        shard.b.asks(5_100, 100);
+        long colleague = shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.WORKING, 0);
+        long cameAt = shard.a.now();
+        shard.cancel(colleague);
+        shard.waitMillis(5);
+        shard.a.reports(ChildState.CANCELLED, 0);
+        shard.a.asks(5_000, 100);
+        shard.market.feed("A").caughtUp(cameAt);
+
+        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_100);
+    }
+
+    @Test
     void doubtsOverLaterChildrenDoNotKeepAnOrderWaiting() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);

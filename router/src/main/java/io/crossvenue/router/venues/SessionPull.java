@@ -188,6 +188,9 @@ public final class SessionPull implements MassStatus.Reader {
         }
 
         @Override
+        public void unacknowledged(long order, String childId) {}
+
+        @Override
         public void waitChanged(long order) {}
 
         @Override

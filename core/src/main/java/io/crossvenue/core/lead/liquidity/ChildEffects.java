@@ -53,7 +53,7 @@ public final class ChildEffects {
         }
     }
 
-    /** Its venue does not have the child, so none of the size at its price is the child's. It keeps that price. */
+    /** Its venue denies the child or has long been silent on it, so none of the size at its price counts as the child's. It keeps that price. */
     public void absent(Order order, Child child) {
         if (child.intent().resting()) {
             bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
@@ -66,12 +66,7 @@ public final class ChildEffects {
         if (after.intent().resting() && after.filled() > before.filled() && !markedAtItsEnd) {
             long size = after.filled() - before.filled();
             Own ours = Liquidity.ownChild(order, after);
-            markLeft(
-                    bookOf(order, after),
-                    ours,
-                    size,
-                    when,
-                    !bookOf(order, after).stands(after.id()));
+            markLeft(bookOf(order, after), ours, size, when, true);
             bookOf(order, after).reached(ours);
         }
     }
@@ -195,7 +190,10 @@ public final class ChildEffects {
         if (book.has(ours)) {
             // After a reduction that was never confirmed, the venue may have had less.
             boolean sizeKnown = child.intent().leastSize() == child.intent().size();
-            markLeft(book, ours, size, when, sizeKnown && !book.stands(child.id()));
+            markLeft(book, ours, size, when, sizeKnown);
+            if (size > 0 || child.filled() > 0) {
+                book.joinedBy(ours, when);
+            }
             liquidity.closed(order, child);
             liquidity.restingSizes.ended(order, child, endedAtMicros);
         }
@@ -207,11 +205,11 @@ public final class ChildEffects {
     /**
      * Size that has left a resting child stays on the feed for a while, where it must not pass for another firm's.
      *
-     * @param shown the feed is known to have shown that size
+     * @param sizeKnown if not, less may have left
      */
-    private static void markLeft(OwnBook book, Own ours, long size, Moment when, boolean shown) {
+    private static void markLeft(OwnBook book, Own ours, long size, Moment when, boolean sizeKnown) {
         if (size > 0) {
-            book.markLeft(ours, size, new Moment(when.venueMicros(), when.exact() && shown));
+            book.markLeft(ours, size, new Moment(when.venueMicros(), when.exact() && sizeKnown));
         }
     }
 

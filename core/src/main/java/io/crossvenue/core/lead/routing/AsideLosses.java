@@ -105,15 +105,15 @@ final class AsideLosses {
         Child unanswered = isStuck(book, child) ? proposals.order(child.order()).child(child.id()) : null;
         return unanswered != null
                 && unanswered.state() == ChildState.PENDING
-                && (gateway.absent(child.id()) || showsOnlyColleagues(book, child))
+                && (gateway.absent(child.id()) || shownBesideColleagues(book, child) < unanswered.atRisk())
                 && gateway.preventsSelfTrades();
     }
 
-    /** Whether the child's level shows no more than the desk's other children there, and what has just left it. */
-    private boolean showsOnlyColleagues(Book book, Own child) {
+    /** What the child's level shows besides the desk's other children there, and what has just left it. */
+    private long shownBesideColleagues(Book book, Own child) {
         OwnBook ours = liquidity.own(book);
         long shown = book.side(child.side()).sizeAt(child.price());
-        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child)) == 0;
+        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child));
     }
 
     long slowRoundTripNs(Book book) {

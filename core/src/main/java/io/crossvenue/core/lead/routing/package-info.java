@@ -119,8 +119,8 @@
  * <p>More than 20 children at once are a crowd, and a shard can afford to move 250 of a crowd's children a second. For
  * each second by which it is ahead of that rate, the 2 cents for such a child doubles.
  *
- * <p>A taker passes a child that has gone unacknowledged for a second, if its venue does not find it or shows nothing
- * at its price. Should that child still arrive, the venue's own rule keeps the two from trading. On a venue with no
+ * <p>A taker passes a child that has gone unacknowledged for a second, if its venue does not find it or shows less than
+ * its size at its price. Should that child still arrive, the venue's own rule keeps the two from trading. On a venue with no
  * such rule, the size behind that child stays hidden until an operator settles it.
  *
  * <p>Any number of children step aside, if their venue's message limit lets the cancels through within the taker's
