@@ -11,7 +11,7 @@ Each argument gives two situations in which the routers see the same and should 
 | Retired routers are restored from before the cluster grew, and reach none of the added ones | Their disks, files and peers are those of a cluster that never grew and only lost power, which must start with no operator. `TwoHistoriesTest.norDoTheyWhileTheAddedRoutersAreDown` is marked for this. | [A changed password](bugs/retired-routers-with-an-old-file.md) keeps them from every venue. Without one, the venues show the loss, and the kill switch goes on. |
 | The added routers were frozen during that restore, and commit before they hear of it | They hear the same from a retired router that is off as from one whose answer is on its way, and must trade in the first case. `addedRoutersThatWereFrozenDuringARestoreCommitNothingAfterIt` is marked for this. | They ask five times a second, and [both sides stop](bugs/two-histories-meet-too-late.md) at the first answer. |
 | A request waited in a proxy, and its client sent no time | Its bytes, and when they reach the router, are those of a request that was just sent. Refusing every undated change would break all of 0.3.0's clients. | [`Crossvenue-Decided`](dating-changes.md), which the command line and the console send, and `enterBy`. FIX messages carry their time. |
-| An undated repeat of a forgotten order, when only a waived venue knows of its shard's loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
+| An undated repeat of a forgotten order, when only a waived venue knows of the loss | In one history this submit traded and was forgotten. In the other a different one was, and this one is new. Disks and request are the same, and the only witness is the venue that does not list. | Nothing trades without the waiver. [A dated repeat is refused](bugs/forgotten-order-trades-again.md). |
 | A pull misses a venue that was added while its router was away | That router's disk and file are the same whether or not one was added. A pull is for times with no majority, so no peer need be there to say. It could not log on there anyway, unless its file has the venue, and then it pulls there too. | The report lists each venue that was pulled, and the runbook says to check. |
 | A pull's router dies before it reaches a leader | If the shard had no child, or was cancelling each itself, [the others see the same](bugs/pull-hidden-by-a-logged-cancel.md) with and without the pull. | Any other pulled child stops the shard, and so does the router's return. |
 

@@ -53,7 +53,7 @@ Any other gets 504, with a text that says what to add. The cost falls on plain H
 
 **That was too narrow,** as a reviewer showed. If another venue or a vouch has shown a loss, a waived venue very likely holds forgotten orders too, and their undated repeats still traded.
 The rule now covers the kind: a shard asks for a date whenever it knows of a loss within `retentionDays` and some order may be unnamed. That includes the bound, so `overflowMicros` and its stored field are deleted.
-A start that shows no loss still shuts out nobody. The rule errs towards refusing: a waiver in the week after an unrelated loss also asks for dates.
+A shard that reopens with a venue waived also declares the loss if another shard has shown one. A start that shows no loss still shuts out nobody. The rule errs towards refusing: a waiver in the week after an unrelated loss also asks for dates.
 
 A repeat that claims a new date, such as a command that is run again with the same id, is still taken at its word.
 

@@ -12,6 +12,9 @@ public interface History {
     /** With an operator's name, the author of the revision that follows their pull. No trader's name has a space. */
     String PULL_BY = "pull by ";
 
+    /** How {@link #loss} begins, unless a pull could explain its cause. */
+    String LOST = "history was lost";
+
     /** For the gap between the log's clock and a venue's, and for children that ended after their orders. */
     long LIST_MARGIN_MICROS = 60_000_000;
 

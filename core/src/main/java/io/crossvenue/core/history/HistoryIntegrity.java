@@ -330,9 +330,7 @@ public final class HistoryIntegrity implements History {
         lastLossMicros = atMicros;
         if (loss == null || mayBePull) {
             mayBePull = false;
-            stopTrading(
-                    "history was lost, so trading has stopped and open orders are cancelled: " + evidence + ". ",
-                    atMicros);
+            stopTrading(LOST + ", so trading has stopped and open orders are cancelled: " + evidence + ". ", atMicros);
         }
         return true;
     }

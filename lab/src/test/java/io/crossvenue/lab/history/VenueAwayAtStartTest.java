@@ -226,6 +226,28 @@ class VenueAwayAtStartTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void norIfTheLossShowedOnlyOnAnotherShard(boolean away) {
+        Contract onlyAtBirch = new Contract(OTHER, "", List.of(new Listing("birch", OTHER, Outcome.YES)));
+        routers.ask(front -> front.change("ops", new DeskChange.PutContracts(List.of(onlyAtBirch))));
+        routers.runFor(1_000);
+        forgetATradeAtAlder();
+        rest(new OrderKey(Routers.ANN.name(), OTHER, "elsewhere"), Routers.RESTING);
+        if (away) {
+            routers.play(new VenueEvent.Cut(90.0));
+        }
+        adapter.cannotList = !away;
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(10_000);
+        setKill(false);
+        routers.runFor(1_000);
+
+        assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
+        assertThat(health().lostHistory()).as("one lift was enough").isEmpty();
+    }
+
     @Test
     void afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder() {
         adapter.cannotList = true;

@@ -40,6 +40,7 @@ public final class Reopening {
     private final Set<Integer> asked = new HashSet<>();
     private Runnable changed = () -> {};
     private boolean closed;
+    private boolean lostElsewhere;
     private long closedAtNs;
 
     private record Waiting(Caller caller, Runnable task) {}
@@ -86,6 +87,7 @@ public final class Reopening {
     private void look() {
         term.leader.propose(new HistoryCommand.AwaitNewVenues());
         if (history().restart().awaited().isEmpty() && others.isEmpty()) {
+            shareLoss();
             term.leader.propose(new HistoryCommand.Reopened());
             closed = false;
             changed.run();
@@ -99,6 +101,17 @@ public final class Reopening {
         }
         others.stream().filter(asked::add).forEach(this::ask);
         term.after(LOOK_NS, this::look);
+    }
+
+    /** Only whole lists can show that the restore which another shard found has spared this one. */
+    private void shareLoss() {
+        long startMicros = history().restart().atMicros();
+        if (lostElsewhere
+                && history().unnamedThroughMicros() >= startMicros
+                && history().lastLossMicros() < startMicros) {
+            term.leader.propose(new HistoryCommand.HistoryLost(
+                    0, 0, "another shard has lost some, and a waived venue may hold this one's forgotten children"));
+        }
     }
 
     private void ask(int shard) {
@@ -116,6 +129,7 @@ public final class Reopening {
     /** A shard that has found a loss keeps this one closed until its kill switch has arrived here. */
     private void heard(int shard, @Nullable ShardHealth health) {
         asked.remove(shard);
+        lostElsewhere |= health != null && health.lostHistory().startsWith(History.LOST);
         if (health != null
                 && health.uncheckedVenues().isEmpty()
                 && (health.lostHistory().isEmpty() || committed.desk().kills().contains(Kill.DESK))) {
