@@ -314,6 +314,30 @@ Another model-run reviewer judged these by reading. The changed checker was not 
 | A restore takes its routers from the placement | Stricter, since a slow router no longer escapes it. |
 | Decimal sizes, and 48 contracts | A larger workload. Confirming the opposite listings first leaves an unconfirmed one untested. |
 
+### The last fixes
+A model-run reviewer who wrote none of these judged them by reading, and [tried some on real processes](promise-check-of-0.5.0.md#the-repeat-after-the-last-fixes).
+
+| Check | Verdict |
+|---|---|
+| `LostHistoryTest` lost an assertion (02ca789f) | As strict. That line required the bug, a second trade. It also showed that the order was a skipped one, which the new refusal's text now shows. |
+| The two mends above (291ffa6e) | Both are stricter. |
+| `RescueKill` (b1d0c360) | Stricter, since it only adds a story. It judges no kill if the shard gets no leader, and is never drawn together with scarce sessions. |
+| No shortage of feeds in seeds that add routers (90c462b3) | **Softer.** A real router refuses that only if `feedSessions` is set, and by default it is not. |
+| That draw restored (4baf9ac3) | As strict as before. The simulated operator asks for more feeds only on the move's own advice, 15 s after the faults. Stories now wait for the operator to lift an earlier kill, and a lift that never ends is a violation. |
+| `FewSessionsTest` and `ScarceSessions` (212dd514) | Stricter, but `RescueKill` lost an eighth of its seeds, and children that ended could hide as many that a kill had missed. 4baf9ac3 mended both. |
+| `OlderOrdersFirstTest` (b26ff720), `RoundedFeeTest` (b4ae77c6), `SubtractedTwiceTest` (27c68a57), `VenueAwayAtStartTest` (b504330e) | Stricter. They gain cases or assertions. |
+| `read-went-back` after a lowered retention (3ad7a5d1) | Right, and narrow. It allows only "not found", for an order that has been final for longer than the retention. |
+
+The reviewer also asked whether any of the known issues' limits was a wrong answer with a fix left to try.
+
+| Limit | Verdict |
+|---|---|
+| An undated repeat trades again if its venue was waived | **It had a fix,** wherever something else shows the loss. On real routers, all 100 such repeats entered again. Since b504330e none does. |
+| An order that needs over 32 small children | The reviewer first called it a wrong answer, and withdrew that. It is the documented rule, the order says truly why it stopped, and [four fixes](bugs/level-taken-whole-or-not-at-all.md#the-bound-tried-again) gained no surplus. |
+| Another firm's size passes for the desk's own | It is a trade-off, and a router could prevent it by waiting. |
+| A late FIX cancel ends a later order of its name | No answer is untrue, but `fix.md` said that this never happens. That is mended. |
+| The others | Each is a true refusal, a delay, or two histories that look alike. |
+
 ## Changed copies of the staged cases
 The copies are not kept, so each change is given here.
 
