@@ -92,12 +92,17 @@ public final class Capacity {
     }
 
     private Runnable seatTrader(SpareConnections.Connection connection, String trader, boolean displacesSpare) {
-        Runnable giveBack = traders.take(trader, () -> displacesSpare && closeSpare());
+        Runnable giveBack = traders.take(trader, () -> displacesSpare && roomForStream());
         spares.add(connection, trader);
         return () -> {
             spares.remove(connection);
             giveBack.run();
         };
+    }
+
+    /** A trader who moves here opens connections for repeats too, and those that come first must not cost the stream its kept place. */
+    private boolean roomForStream() {
+        return closeSpare() || traders.taken.get() <= traders.allMax;
     }
 
     /** The spare keeps its file until its own loop has closed it. Meanwhile the newcomer has one that no operator is using. */

@@ -196,6 +196,9 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
         awaited = null;
         requests--;
         requested();
+        if (displaced) {
+            loop.execute(this::closeIfDisplaced); // Its answer is about to be written.
+        }
     }
 
     /** Whether the client can no longer be answered. */
@@ -252,6 +255,7 @@ final class ConnectionWatch implements RequestFeed.Listener, SpareConnections.Co
     public void closeWhenIdle() {
         loop.execute(() -> {
             displaced = true;
+            feed.hurry();
             closeIfDisplaced();
         });
     }

@@ -181,6 +181,13 @@ final class RequestFeed {
         channel.writeAndFlush(new Encoded(answer.encode(channel.alloc())));
     }
 
+    /** A submit that is waiting for its slice begins now, because the connection's room is needed. */
+    void hurry() {
+        if (queued) {
+            takeTurn();
+        }
+    }
+
     boolean gone() {
         return gone;
     }
@@ -431,8 +438,8 @@ final class RequestFeed {
         public void userEventTriggered(ChannelHandlerContext own, Object event) {
             if (event instanceof ChannelInputShutdownEvent || event instanceof ChannelInputShutdownReadComplete) {
                 inputEnded();
-            } else if (event instanceof PendingConnections.LastCall && queued) {
-                takeTurn(); // The gate now finds it a place or refuses it. A bare close would leave its order in doubt.
+            } else if (event instanceof PendingConnections.LastCall) {
+                hurry(); // The gate now finds it a place or refuses it. A bare close would leave its order in doubt.
             } else {
                 farewell |= event instanceof SslCloseCompletionEvent;
                 own.fireUserEventTriggered(event);

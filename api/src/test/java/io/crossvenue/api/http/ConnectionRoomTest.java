@@ -12,8 +12,10 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Limits;
 import io.crossvenue.core.desk.Role;
 import io.crossvenue.core.desk.Trader;
+import io.crossvenue.router.front.Front;
 import io.netty.channel.embedded.EmbeddedChannel;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.SocketTimeoutException;
@@ -22,10 +24,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -100,6 +105,26 @@ class ConnectionRoomTest {
     }
 
     @Test
+    @EnabledOnOs(value = OS.LINUX, disabledReason = "sockets must be read in the order in which bytes reached them")
+    void aSpareWhoseSubmitCrossesItsDisplacementIsClosedOnceThatIsAnswered() throws IOException {
+        start(ENDLESS);
+        fillTheTradersPlaces();
+        String carol = addCarol();
+        Socket stream = open("");
+        assertThat(status(stream, "GET /v1/health", carol)).isEqualTo(200);
+        CompletableFuture<Front.Accepted> accepted = server.front.onSubmit.get();
+        server.front.onSubmit = () -> accepted.thenApplyAsync(order -> order, server.loop());
+
+        server.onLoop(() -> {
+            send(stream, "GET /v1/stream", carol, UPGRADE + "\r\n");
+            submit(sockets.get(0), ALICE);
+        });
+
+        assertThat(new String(sockets.get(0).getInputStream().readAllBytes(), US_ASCII))
+                .startsWith("HTTP/1.1 201 ");
+    }
+
+    @Test
     @ExpectedToFail(value = "journal/storms-of-moves.md", withExceptions = AssertionError.class)
     void aStreamGetsAPlaceThoughEverySpareConnectionAwaitsAnAnswer() throws IOException {
         start(ENDLESS);
@@ -111,10 +136,7 @@ class ConnectionRoomTest {
             return new CompletableFuture<>();
         };
         for (int i = 0; i < 16; i++) {
-            String submit =
-                    "POST /v1/orders HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s"
-                            .formatted(i < 8 ? ALICE : BOB, TestServer.ORDER.length(), TestServer.ORDER);
-            sockets.get(i).getOutputStream().write(submit.getBytes(US_ASCII));
+            submit(sockets.get(i), i < 8 ? ALICE : BOB);
         }
         begun.acquireUninterruptibly(16);
 
@@ -162,6 +184,23 @@ class ConnectionRoomTest {
         assertThatThrownBy(() -> admit.accept(0)).hasMessageContaining("limit of 8000 connections");
         IntStream.range(0, 1_000).map(n -> 2_000 + n / 2).forEach(admit);
         assertThatThrownBy(() -> admit.accept(3_000)).hasMessageContaining("limit of 9000 connections");
+    }
+
+    @Test
+    void aStreamGetsAKeptPlaceThoughItsTradersRepeatsCameFirst() {
+        Capacity capacity = Capacity.standard(10_000);
+        server = new TestServer(capacity);
+        EmbeddedChannel channel = new EmbeddedChannel();
+        BiConsumer<Integer, Boolean> admit = (n, stream) -> {
+            StandInConnection connection = new StandInConnection();
+            connection.busy = true;
+            capacity.admit(channel, connection, new Trader("T" + n, Role.TRADER, List.of(), Limits.UNSET), stream);
+        };
+        IntStream.range(0, 8_000).forEach(n -> admit.accept(n / 4, false));
+
+        IntStream.range(0, 1_000).forEach(n -> admit.accept(n, true));
+
+        assertThatThrownBy(() -> admit.accept(1_000, true)).hasMessageContaining("limit of");
     }
 
     @ParameterizedTest
@@ -219,6 +258,24 @@ class ConnectionRoomTest {
         return sockets.get(sockets.size() - 1);
     }
 
+    private static void submit(Socket socket, String key) {
+        send(
+                socket,
+                "POST /v1/orders",
+                key,
+                "Content-Length: " + TestServer.ORDER.length() + "\r\n\r\n" + TestServer.ORDER);
+    }
+
+    private static void send(Socket socket, String call, String key, String rest) {
+        try {
+            socket.getOutputStream()
+                    .write((call + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + key + "\r\n" + rest)
+                            .getBytes(US_ASCII));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private int killSwitch() {
         return server.call("PUT", "/v1/admin/kills", OPERATOR, "{\"scope\":\"desk\",\"on\":true}")
                 .statusCode();
@@ -230,9 +287,7 @@ class ConnectionRoomTest {
 
     /** Reads one whole answer. */
     private static int status(Socket socket, String call, String key, String headers) throws IOException {
-        socket.getOutputStream()
-                .write((call + " HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer " + key + "\r\n" + headers + "\r\n")
-                        .getBytes(US_ASCII));
+        send(socket, call, key, headers + "\r\n");
         StringBuilder head = new StringBuilder();
         while (head.indexOf("\r\n\r\n") < 0) {
             int next = socket.getInputStream().read();
