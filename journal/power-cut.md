@@ -168,6 +168,9 @@ The leader had the same fault, since it cut any queue of 1,500 that was 10 s old
 
 `FloodTest` restarts all routers under a slow path, and `OrderQueueTest` drains a backlog slowly. Both fail without the change. `JamDetectorTest` replays the front above.
 
+After a power cut, the excuse ran out too soon. It began at the election, though the shard takes no order until the venues have listed their children. And it was lost if no order came within 2 s, while `/v1/ready` still failed.
+A front now counts a closed shard as one with no leader, so the time begins at the reopening. `ShardClientTest` stages that. Routers that are still falling behind 10 s later refuse as in any flood, since the orders would otherwise time out in doubt.
+
 ## The cold leader beside 0.4.0's
 These runs of `e92f8c9f` were a shorter `outage`: the kill came after 8 s of traffic, 15 s followed it, and resting orders lived 8 s at most. Two ran at a time, each on 16 of 32 AMD EPYC cores, with seeds 55111 to 55113.
 Every audit passed. The host withheld much of the processors' time from the first seed's runs, whose figures are in brackets.

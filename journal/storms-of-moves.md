@@ -124,14 +124,50 @@ Since `4e0d92e9`, a stream of orders that finds no place closes an idle connecti
 
 **`ten-desks` was not run with this change,** so its effect on a storm is unknown.
 
+## More faults at the door
+
+These were found by logging why each line failed, and each API thread's turns and queue. None of the fixes ends the storm, and they were not measured apart.
+
+| Fault | How it showed | The fix | Its test |
+|---|---|---|---|
+| A full port closed a newcomer whose first submit was waiting in `Intake`, which left the order in doubt. | Up to 5,052 such repeats in a run, and at most 5 after the fix. | The submit goes to the gate first, which finds it a place or says 503. | `RequestFeedTest`, `PendingConnectionsTest` |
+| The submits of traders who had moved on kept their connections, and then took slices. | By reading. | They are dropped at once. | `RequestFeedTest` |
+| A router whose calls timed out took itself for cut off, and shut its FIX port. | Two routers were shut for 25 s, and refused 137,056 connections. | The port stays open while shard 0's leader is heard. | `BotSessionTest` |
+| A displaced spare with a submit kept its file for up to 5 s after its answer. A stream got no kept place if its trader's repeats came first. | Streams got 503. | The submit begins at once, and its answer closes the connection. Any stream may have a kept place. | `ConnectionRoomTest` |
+
+The copy then ran on ten cores, which is more than it can bear, three at a time on 32 AMD EPYC cores. The later rows are `2b77fdaf`, whose switches choose the design.
+
+| Code | Seed | Moved | Acknowledged | Refused | p99 to an acknowledgement, s | `late-final` | `not-final` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `82c05a04`, before | 5304 | 1,360,240 | 51,268 | 68,620 | 58 | 23,710 | 84 |
+| | 5305 | 1,364,575 | 53,416 | 67,656 | 58 | 27,126 | 79 |
+| The first three fixes | 5304 | 730,589 | 52,064 | 72,557 | 52 | 12,252 | 26 |
+| | 5305 | 1,843,262 | 40,553 | 22,864 | 62 | 27,810 | 1,335 |
+| Those, and refusing what has waited 500 ms | 5304 | 991,947 | 29,509 | 100,700 | 51 | 9,460 | 16 |
+| **All four fixes** | 5305 | 348,452 | 55,645 | 70,132 | 42 | 2,958 | 12 |
+
+The first run also had one `fill-after-expiry`, which was not traced. Twelve more runs had 759 to 1,624 s withheld for each three. Every design collapsed in those, and none was audited in time.
+The old code acknowledged 350 to 10,141 of about 132,000 orders there, and the new designs 254 to 4,186. FIX ports still refused connections in all of them.
+
+### Designs that lost
+
+- **A place for every waiting submit** (`4e39e423`) was the first cure for the closed newcomers. Waiting submits then filled the places, and streams got none. On a crowded machine, three runs of the copy on 12 cores had 5,330 to 22,593 `late-final`, where one of the old code had 1.
+  Two of them had 11,063 and 5,729 refused streams, against 14.
+- **No slices in a flood, and slices three times as large,** were in two of those three runs, and were not committed. Turns grew to 2 s, and neither helped.
+- **Refusing what has waited 500 ms,** outside the slices, is in the table. It took the fewest orders, and traders moved as before.
+- **Traders who keep their working lines** (`4a86c246`). One failed line moves only its own trader, a router that streams is kept while its probes are late, and a pool opens one connection at a time.
+  On 12 cores that cut the moved submits from 87,606 to 35, and the p99 to an acknowledgement from 18.2 s to 2.1, in one run each. It is close to what [the manual asks](../docs/api.md#repeating-under-load).
+  But the routers are no better for it, so the load was left harsher than the manual.
+
 ## Still open
 
-`ten-desks` passed on 32 quiet cores. Before streams could take spares' places, it failed its audit if the host withheld time, or on 22 cores, and an end was heard up to 29 s after its acknowledgement. Two leads are left:
+`ten-desks` passed on 32 quiet cores. It failed its audit if the host withheld time, or on 22 cores. It was not run whole with the last four fixes. Two leads are left:
 
-- **A stream can still be refused,** if no idle spare is found. A limit of 20,000 files leaves 13,000 places, where the service file's limit leaves 39,000. No higher limit was tried.
-- **A refusal waits for a slice too.** On 22 cores hardly any 429 was repeated after the first 10 s, while 20,000 orders stayed open in one load of six. A trader with an open order moves at every alarm. Refusing a long queue outside the slices might empty it.
+- **New connections have no slices.** One thread's queue went from none to 3,332 submits within 2 s, and its turns from 74 ms to over a second. In a profile of a storm, its two costliest calls were those that register and close sockets.
+  Most failed lines are then connections that time out. Serving old connections first might let the open orders drain.
+- **A stream can still be refused,** if every place is taken and no spare is idle. `ConnectionRoomTest` has a marked test of that. Its fix must displace busy spares, which `SpareConnectionsTest` forbids today.
 
-The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.
+`TradingFloorTest` has marked tests of the two ways in which the load's traders leave a router that is only slow. The storm itself has no test. It needs turns that grow with the work, and connections that fail because of them. Virtual time charges nothing for work, and the simulator's traders do not use the HTTP and FIX ports. On real processes, the result depends on the machine.
 
 The rehearsal was not extended to the HTTP and FIX ports. The worst storms outlasted the cold start by a minute, so it could only make them rarer.
 

@@ -1,6 +1,6 @@
 # A storm over TLS on two cores does not end
 
-**Still open, with no test.** It was found while checking [the probe of a silent machine](../elections-under-load.md#asking-the-machine) on real processes.
+**Still open.** `TradingFloorTest` has a marked test of one cause. It was found while checking [the probe of a silent machine](../elections-under-load.md#asking-the-machine) on real processes.
 
 The whole lab shared two cores, with TLS, 200 traders, 20,000 book updates and 500 orders a second for 35 s. The leader was paused five times for 450 ms. These are one run each, with seed 55104.
 
@@ -48,7 +48,14 @@ The overload itself comes first. Nearly every order was open 5 s into each run, 
 In one more run, the load skipped the tasks of closed connections. It then finished at least 273 handshakes in every 10 s, and about 3,600 orders were open 30 s after the traffic, where the three runs above had 6,500 to 11,900.
 But hundreds of handshakes still timed out, and the audit found 502 `late-final` and 1,076 `not-final`. So that is no cure, and the load was left as it is. Taking the newest task first, as the routers do, was not tried.
 
-## Why there is no test
+With [traders who keep their working lines](../storms-of-moves.md#designs-that-lost), dials fell from 16,941 to 3,880 and `not-final` from 135 to 10, but `late-final` only from 827 to 818, in one run each.
+A trader queues a repeat every 6 s, even if its earlier attempts have not left the client. The marked test shows that, though mending it may not end the storm.
 
-A test could show that the load works for closed connections, but the run above shows that the bug would outlive its passing. No fault of the routers has been isolated, and the failed run with 0.67 cores was not traced.
-The storm needs work to outrun the CPU. Virtual time charges nothing for work, and on real processes the result depends on the machine.
+## The routers' part
+
+A thread answered one hello in each turn, however long its turns were, so an overloaded router let hardly anyone in. It now answers one more for each 10 ms of the last turn, up to 32, as `TlsTest` checks.
+That is no cure either. One run before it had 424 `late-final` and 158 `not-final`, and one with it and [three other fixes](../storms-of-moves.md#more-faults-at-the-door) had 93 and 388. The load was itself 4 to 6 s late in them.
+
+## Why the storm itself has no test
+
+The storm needs work to outrun the CPU. Virtual time charges nothing for work, and on real processes the result depends on the machine. The failed run with 0.67 cores was not traced.
