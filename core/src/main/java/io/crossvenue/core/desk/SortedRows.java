@@ -20,6 +20,9 @@ final class SortedRows<V> {
     /** None is empty. */
     private final List<Block<V>> blocks;
 
+    /** Each block's first name, so that a search touches no block but the one that it finds. */
+    private final String[] firstNames;
+
     private final int size;
 
     /** Every order looks its contract up several times, so a block finds a name by its hash and reads no other. */
@@ -73,6 +76,7 @@ final class SortedRows<V> {
     private SortedRows(List<Block<V>> blocks, int size) {
         this.blocks = blocks;
         this.size = size;
+        firstNames = blocks.stream().map(block -> block.names.get(0)).toArray(String[]::new);
     }
 
     int size() {
@@ -129,7 +133,7 @@ final class SortedRows<V> {
             int index = blockOf(names.get(from));
             int to = from + 1;
             while (to < names.size()
-                    && (index + 1 == old.size() || names.get(to).compareTo(firstIn(index + 1)) < 0)) {
+                    && (index + 1 == old.size() || names.get(to).compareTo(firstNames[index + 1]) < 0)) {
                 to++;
             }
             next.addAll(old.subList(copied, index));
@@ -242,16 +246,12 @@ final class SortedRows<V> {
         int high = blocks.size() - 1;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
-            if (firstIn(middle).compareTo(name) <= 0) {
+            if (firstNames[middle].compareTo(name) <= 0) {
                 low = middle;
             } else {
                 high = middle - 1;
             }
         }
         return low;
-    }
-
-    private String firstIn(int block) {
-        return blocks.get(block).names.get(0);
     }
 }

@@ -283,7 +283,7 @@ public final class Ledger {
     }
 
     public boolean mayRouteTo(String venue) {
-        return !quarantines.containsKey(venue) && !desk().venueKilled(venue);
+        return (quarantines.isEmpty() || !quarantines.containsKey(venue)) && !desk().venueKilled(venue);
     }
 
     /** Returns whether anything changed, or throws a {@link Refusal}. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's books. Every replica keeps them, so that a new leader can plan at once, and none of it is logged. */
 public final class Market {
@@ -23,6 +24,11 @@ public final class Market {
     private final Map<String, List<Book>> byContract = new HashMap<>();
     private Desk followed = Desk.EMPTY;
     private int booksMade;
+
+    /** The name that was last looked up, and its books. One decision asks for them dozens of times. */
+    private @Nullable String lastContract;
+
+    private List<Book> lastBooks = List.of();
 
     /** Dropped books, whose numbers the next new ones take. */
     private final Deque<Book> spent = new ArrayDeque<>();
@@ -42,8 +48,13 @@ public final class Market {
     }
 
     /** One for each venue that the desk says lists it. */
+    @SuppressWarnings("ReferenceEquality") // An equal copy of the name is only looked up again.
     public List<Book> books(String contract) {
-        return byContract.getOrDefault(contract, List.of());
+        if (contract != lastContract) {
+            lastBooks = byContract.getOrDefault(contract, List.of());
+            lastContract = contract;
+        }
+        return lastBooks;
     }
 
     public int contracts() {
@@ -92,6 +103,7 @@ public final class Market {
         Contract contract = desk.contract(name);
         List<Book> now = contract == null ? List.of() : booksOf(desk, contract);
         byContract.compute(name, (same, old) -> contract == null ? null : now);
+        lastContract = null;
         for (Book book : before) {
             if (!now.contains(book)) {
                 book.feed().drop(book);

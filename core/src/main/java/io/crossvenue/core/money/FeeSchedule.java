@@ -84,8 +84,20 @@ public record FeeSchedule(FeeRates taker, FeeRates maker, long roundToMicros, Ro
         }
         // Rounding adds less than roundTo to a fill, and from this size on the room alone covers that.
         long toCheck = room > 0 ? Math.min(wanted, roundToMicros * FINEST_PER_MICRO / room) : wanted;
+        // Each step adds the same to the unrounded fee, so a search through thousands of sizes needs no division.
+        long whole = roundToMicros * FINEST_PER_MICRO;
+        long eachStep = Math.multiplyExact(rates.perContract(price), step);
+        long wholesEachStep = Math.floorDiv(eachStep, whole);
+        long wholes = 0;
+        long rest = 0;
         for (long size = step; size <= toCheck; size += step) {
-            if (feeMicros(rates, price, size) > Sizes.totalMicros(marginMicros, size)) {
+            wholes += wholesEachStep;
+            rest += eachStep - wholesEachStep * whole;
+            if (rest >= whole) {
+                rest -= whole;
+                wholes++;
+            }
+            if (rounding.apply(wholes, rest, whole) * roundToMicros > Sizes.totalMicros(marginMicros, size)) {
                 return size - step;
             }
             // From an even multiple of roundTo the pattern repeats, with at least as much room as before.

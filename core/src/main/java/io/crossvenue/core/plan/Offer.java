@@ -71,19 +71,20 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             if (side.cost(childPrice) > side.cost(reach)) {
                 break;
             }
+            long size =
+                    Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
+            if (size <= 0) {
+                continue;
+            }
             // A child is admitted whole, so its size so far counts against each further level.
             long room = worst.sizeAt(Outcome.YES.price(childPrice, terms.outcome()), false, wanted)
                     - (oneChild ? total : 0);
-            long size =
-                    Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
             if (room < leastRoom(size)) {
                 break;
             }
             size = oneChild ? Math.min(size, room) : size;
-            if (size > 0) {
-                levels.add(level(book, rules, terms.outcome(), terms.side(), yesPrice, size));
-                total += size;
-            }
+            levels.add(level(book, rules, terms.outcome(), terms.side(), yesPrice, size));
+            total += size;
         }
         return levels.isEmpty() || total < rules.minTakingSize() ? null : new Offer(book, rules, levels);
     }

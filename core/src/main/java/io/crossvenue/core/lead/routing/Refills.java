@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.routing;
 import io.crossvenue.core.Time;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
+import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Child;
@@ -11,6 +12,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.plan.Offer;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -147,10 +149,10 @@ final class Refills {
 
     /** The slowest venue's round trip, unless that is far beyond the others'. */
     private long fewTripsNs(Order order) {
-        long[] tripsNs = liquidity.books(order).stream()
-                .mapToLong(liquidity::tripNs)
-                .sorted()
-                .toArray();
+        List<Book> books = liquidity.books(order);
+        long[] tripsNs = new long[books.size()];
+        Arrays.setAll(tripsNs, place -> liquidity.tripNs(books.get(place)));
+        Arrays.sort(tripsNs);
         return Math.min(tripsNs[tripsNs.length - 1], 3 * tripsNs[(tripsNs.length - 1) / 2]);
     }
 

@@ -10,7 +10,6 @@ import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.plan.Offer;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +20,7 @@ import java.util.TreeMap;
 
 /**
  * The orders that wait to take on one side of a contract, in order of arrival. It finds the oldest one that some size
- * would serve, without visiting those that hold something better or whose limits rule it out. All prices are of YES.
+ * would serve. That is usually one of the first, and passing an order that wants something better takes one comparison. All prices are of YES.
  */
 final class SideQueue {
     /** In place of an order's number. It is later than every real one. */
@@ -30,9 +29,9 @@ final class SideQueue {
     private final Liquidity liquidity;
     private final String contract;
     private final Side side;
-    private final Map<Long, Waiter> waiters = new HashMap<>();
-    /** The same orders by {@link Waiter#costToBeat}, and then by number. */
-    private final NavigableMap<Long, NavigableMap<Long, Waiter>> byCostToBeat = new TreeMap<>();
+    private final NavigableMap<Long, Waiter> waiters = new TreeMap<>();
+    /** How many of them have each {@link Waiter#costToBeat}. */
+    private final NavigableMap<Long, Integer> costsToBeat = new TreeMap<>();
 
     private final Map<BookLevel, Holders> holders = new LinkedHashMap<>();
 
@@ -45,7 +44,7 @@ final class SideQueue {
      *
      * @param hindered it is too small for a child, or a colleague's order is in the way
      */
-    private record Opening(Book book, int price, boolean hindered) {}
+    private record Opening(Book book, int price, long cost, boolean hindered) {}
 
     private static final class Waiter {
         final Order order;
@@ -59,6 +58,17 @@ final class SideQueue {
 
         Waiter(Order order) {
             this.order = order;
+        }
+
+        boolean couldUseAny(List<Opening> openings) {
+            for (Opening opening : openings) {
+                if (opening.cost < costToBeat
+                        && !declined.contains(opening)
+                        && order.terms().options().allows(opening.book.venue())) {
+                    return true;
+                }
+            }
+            return false;
         }
     }
 
@@ -130,7 +140,7 @@ final class SideQueue {
     /** The oldest order before that one which could use some of the size that is now free, leaving out those that have had their turn. */
     long firstForFreeSize(long before, Set<Long> served) {
         noteDisplaced();
-        return isEmpty() ? NOBODY : firstFor(openings(byCostToBeat.lastKey()), before, served);
+        return isEmpty() ? NOBODY : firstFor(openings(costsToBeat.lastKey()), before, served);
     }
 
     /** The oldest order that came before the taker and could use some of the leg, leaving out those that have had their turn. */
@@ -144,22 +154,19 @@ final class SideQueue {
     }
 
     private long firstFor(List<Opening> openings, long before, Set<Long> served) {
-        long first = before;
+        long least = Long.MAX_VALUE;
         for (Opening opening : openings) {
-            long cost = netCost(opening.book, opening.price);
-            for (NavigableMap<Long, Waiter> alike :
-                    byCostToBeat.tailMap(cost, false).values()) {
-                for (Waiter waiter : alike.headMap(first).values()) {
-                    if (!waiter.declined.contains(opening)
-                            && waiter.order.terms().options().allows(opening.book.venue())
-                            && !served.contains(waiter.order.number())) {
-                        first = waiter.order.number();
-                        break;
-                    }
-                }
+            least = Math.min(least, opening.cost);
+        }
+        if (isEmpty() || costsToBeat.lastKey() <= least) {
+            return NOBODY;
+        }
+        for (Waiter waiter : waiters.headMap(before).values()) {
+            if (waiter.costToBeat > least && !served.contains(waiter.order.number()) && waiter.couldUseAny(openings)) {
+                return waiter.order.number();
             }
         }
-        return first == before ? NOBODY : first;
+        return NOBODY;
     }
 
     /** When a level no longer has all that is held of it, its newest holders can use anything within their limits again. */
@@ -203,20 +210,18 @@ final class SideQueue {
         return new Opening(
                 book,
                 price,
+                netCost(book, price),
                 size < liquidity.rules(book).minTakingSize()
                         || liquidity.current(book).meets(side, price));
     }
 
     private void index(Waiter waiter, long costToBeat) {
         waiter.costToBeat = costToBeat;
-        byCostToBeat.computeIfAbsent(costToBeat, first -> new TreeMap<>()).put(waiter.order.number(), waiter);
+        costsToBeat.merge(costToBeat, 1, Integer::sum);
     }
 
     private void unindex(Waiter waiter) {
-        byCostToBeat.computeIfPresent(waiter.costToBeat, (cost, alike) -> {
-            alike.remove(waiter.order.number());
-            return alike.isEmpty() ? null : alike;
-        });
+        costsToBeat.computeIfPresent(waiter.costToBeat, (cost, count) -> count == 1 ? null : count - 1);
     }
 
     private long netCost(Book book, int price) {
