@@ -174,5 +174,3 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Timings after 0.4.0's known bugs were fixed](timings-after-the-bug-fixes.md)
 - [Timings after the redesign](timings-after-the-redesign.md)
 - [Timings after the redesign's fixes](timings-after-the-redesigns-fixes.md)
-
-[Fixes that are not finished](unfinished/README.md) are kept as patches.

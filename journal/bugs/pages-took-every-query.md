@@ -21,3 +21,5 @@ The first two changes mended three seeds, and left 71000115 with three paused or
 Once no query was wasted, `KalshiRunTest` had one refused for its rate. While answers were lost, each feed repeated its routine read of the markets every 300 ms, beyond the two reads a second that it states. Now only a read that something waits for is repeated before the next poll.
 
 The first guess was a shard without a session, since five other seeds of that campaign failed so. It was wrong: that trouble is drawn only after the trading has ended.
+
+Campaign seeds 71000001 to 71003000 ran on `99516011`, and 2,993 passed. A kill missed a child at a venue with too few sessions in 71000840, 71000895, 71001387, 71001655 and 71002406. Orders stayed paused in 71000115 and 71001930.

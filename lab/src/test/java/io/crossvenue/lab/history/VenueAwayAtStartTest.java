@@ -197,15 +197,7 @@ class VenueAwayAtStartTest {
     void onceALossHasShownAnUndatedRepeatOfAWaivedVenuesOrderDoesNotTradeAgain(boolean away, boolean powerCut) {
         forgetATradeAtAlder();
         rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
-        if (away) {
-            routers.play(new VenueEvent.Cut(90.0));
-        }
-        adapter.cannotList = !away;
-        start(Storage::restore);
-        routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.runFor(10_000);
-        setKill(false);
-        routers.runFor(1_000);
+        restoreAndGoOnWithoutAlder(away);
         if (powerCut) {
             start((disk, image) -> {});
             routers.ask(front -> front.waive("ops", "alder", front.now()));
@@ -234,15 +226,7 @@ class VenueAwayAtStartTest {
         routers.runFor(1_000);
         forgetATradeAtAlder();
         rest(new OrderKey(Routers.ANN.name(), OTHER, "elsewhere"), Routers.RESTING);
-        if (away) {
-            routers.play(new VenueEvent.Cut(90.0));
-        }
-        adapter.cannotList = !away;
-        start(Storage::restore);
-        routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.runFor(10_000);
-        setKill(false);
-        routers.runFor(1_000);
+        restoreAndGoOnWithoutAlder(away);
 
         assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
         assertThat(health().lostHistory()).as("one lift was enough").isEmpty();
@@ -383,6 +367,18 @@ class VenueAwayAtStartTest {
 
         assertThat(order(older).status()).isEqualTo(Status.CANCELLED);
         assertThat(routers.birch.stats().orders()).isEqualTo(1);
+    }
+
+    private void restoreAndGoOnWithoutAlder(boolean away) {
+        if (away) {
+            routers.play(new VenueEvent.Cut(90.0));
+        }
+        adapter.cannotList = !away;
+        start(Storage::restore);
+        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        routers.runFor(10_000);
+        setKill(false);
+        routers.runFor(1_000);
     }
 
     private void setKill(boolean on) {
