@@ -16,6 +16,7 @@ public abstract class FramedHandler implements Connection.Handler {
     private @Nullable Connection connection;
     private @Nullable String closing;
     private boolean holding;
+    private boolean releasing;
 
     protected FramedHandler(int frameBytesMax) {
         this.frameBytesMax = frameBytesMax;
@@ -86,11 +87,22 @@ public abstract class FramedHandler implements Connection.Handler {
         boolean wasFull = held.isFull();
         holding = now;
         while (!holding && !held.isEmpty()) {
-            deliver(held.take());
+            releaseOldest();
         }
         if (wasFull && !held.isFull()) {
             pauseSocket(false);
         }
+    }
+
+    private void releaseOldest() {
+        releasing = true;
+        deliver(held.take());
+        releasing = false;
+    }
+
+    /** Whether the frame that is being delivered came earlier, while the input was held. */
+    protected final boolean wasHeld() {
+        return releasing;
     }
 
     /** Whether so much input is held that the socket is no longer read. */
@@ -147,7 +159,7 @@ public abstract class FramedHandler implements Connection.Handler {
     @Override
     public final void closed(String why) {
         while (!held.isEmpty()) {
-            deliver(held.take()); // The other end sent this before it hung up.
+            releaseOldest(); // The other end sent this before it hung up.
         }
         if (closing == null) {
             closing = why;

@@ -174,7 +174,6 @@ final class ClientConnection implements SessionApplication {
         if (audit != null) {
             audit.received(message.fields());
         }
-        alive();
     }
 
     @Override

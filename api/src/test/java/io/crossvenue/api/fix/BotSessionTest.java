@@ -213,6 +213,17 @@ class BotSessionTest {
     }
 
     @Test
+    void norDoItsHeldMessagesWhenTheirTurnComes() {
+        RawTrader leased = leaveUnanswered(TradingSession.CANCELS_MAX + 5_000);
+
+        leased.answersTestRequests = false;
+        cluster.answers.open();
+
+        assertThat(renewalsDuring(() -> bench.pass(1))).isZero();
+        assertThat(leased.heard(35)).filteredOn("35=9"::equals).hasSize(TradingSession.CANCELS_MAX + 5_000);
+    }
+
+    @Test
     void cancelsThatWaitedInMemoryOrInTheSocketAreAllAnswered() {
         int cancels = 4 * TradingSession.CANCELS_MAX;
         RawTrader leased = leaveUnanswered(cancels);

@@ -204,6 +204,9 @@ public final class AcceptorSession extends FixLink implements MessageSink {
                 logon(message);
             } else if (!Header.garbled(message)) {
                 application.heard(message);
+                if (!wasHeld()) {
+                    application.alive();
+                }
                 arrived(message);
             }
         });
