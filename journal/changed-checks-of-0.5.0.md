@@ -327,12 +327,17 @@ A model-run reviewer who wrote none of these judged them by reading, and [tried 
 | `FewSessionsTest` and `ScarceSessions` (212dd514) | Stricter, but `RescueKill` lost an eighth of its seeds, and children that ended could hide as many that a kill had missed. 4baf9ac3 mended both. |
 | `OlderOrdersFirstTest` (b26ff720), `RoundedFeeTest` (b4ae77c6), `SubtractedTwiceTest` (27c68a57), `VenueAwayAtStartTest` (b504330e) | Stricter. They gain cases or assertions. |
 | `read-went-back` after a lowered retention (3ad7a5d1) | Right, and narrow. It allows only "not found", for an order that has been final for longer than the retention. |
+| Two excuses in the price audit (998b2f9d) | Looser, but [rightly](bugs/three-more-prices-passed-over.md). Both rest on the records alone, and no case that must fail was changed. |
+| `LeaseTest` (a5bb995a), `TlsTest` (90f1fe2a), `ShardClientTest` (1bc02a17) | Stricter. They gain cases, and their old steps only moved into shared methods. |
+| A case of `ConnectionRoomTest` removed (062265b3) | It tested a design that the same commit withdrew. Two cases test its successor. |
+| The load's traders (4a86c246) | Kinder, and wholly taken back by c9821b03. |
+| Only the quick compiler for venues and the load on up to eight cores (c00bb883) | The traffic is the same, but routers get more of the CPU. Timings on so few cores cannot be compared across this commit. |
 
 The reviewer also asked whether any of the known issues' limits was a wrong answer with a fix left to try.
 
 | Limit | Verdict |
 |---|---|
-| An undated repeat trades again if its venue was waived | **It had a fix,** wherever something else shows the loss. On real routers, all 100 such repeats entered again. Since b504330e none does. |
+| An undated repeat trades again if its venue was waived | **It had a fix,** wherever something else shows the loss. On real routers, all 100 such repeats entered again. Since b504330e none does. Since a830fa95 it is enough that another shard shows the loss. |
 | An order that needs over 32 small children | The reviewer first called it a wrong answer, and withdrew that. It is the documented rule, the order says truly why it stopped, and [four fixes](bugs/level-taken-whole-or-not-at-all.md#the-bound-tried-again) gained no surplus. |
 | Another firm's size passes for the desk's own | It is a trade-off, and a router could prevent it by waiting. |
 | A late FIX cancel ends a later order of its name | No answer is untrue, but `fix.md` said that this never happens. That is mended. |

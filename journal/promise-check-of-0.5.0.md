@@ -115,3 +115,49 @@ All three are mended.
 - Nothing checked streamed books, the Python client, the console, the new commands, Kalshi, scarce sessions, carried size, retiring by age or `reconcile --book`.
 - Nor did anything check a mark's value, a statement's `cost`, its `profit` for an open position, `saving`, `slippage`, what `payForSpeed` gains, or the trail's FIX and batch lines.
 - The bots did not run in the flood or the restore, so positions and leases were not checked there.
+
+## The repeat after the last fixes
+
+Another model-run checker, who also wrote none of the product, read the brief and the manual again. The additions above had not been kept, so it wrote them anew on 0.4.0's checker, under the same numbers.
+It left out P205 and P229, and the `averageCost` of P204. It added these:
+
+| Number | Promise |
+|---|---|
+| P233 | A listing that is crossed from its start gets no child until it is confirmed, through failovers too, and then gets some. |
+| P234 | With a shard down and a FIX session full of cancels, a live engine keeps its lease, and a silent one loses it on time. Each cancel is answered in the end. |
+| P235 | After a known loss whose orders are not all named, no undated or resent submit enters, and a new dated one does. |
+| P236 | With too few sessions, each cancel and expiry takes effect within 60 s. |
+
+That closes both gaps that [the review](changed-checks-of-0.5.0.md#two-seeds-and-the-promise-checker) named: P233 tries an unconfirmed listing, and P231 now allows a dismissal only in a plan's flood.
+There are 64 contracts, 11 bots and an auditor, beside the 24 traders.
+
+A record was falsified once for each of 27 new promises, and 26 were noticed. That run had no calm spell in which to judge P217. P217, P234 and P235 each failed on true records below.
+The checks of P211, P212, P225, P232 and P236 have not been seen to fail.
+
+### The rehearsal
+
+| Plan | Seed | Commit | Cores | Result |
+|---|--:|---|--:|---|
+| `crashes`, at a fifth of the load | 960101 | `22cc0b5b` | 2 | Held |
+| `full-session` | 960102, 960104 | `bc576656` | 2 | **P234 broke** in both: all three live engines lost their leases. |
+| `scarce` | 960103 | `bc576656` | 2 | It stopped when its call to a venue's control port failed. That call now waits 20 s, not 3. |
+| `scarce`, at 40% of the load | 960105 | `bc576656` | 2 | Cancels ended 4 to 10 s after the recovery from each fault. **P42 broke:** one stream was silent for 4 s. |
+| `one-full-session` | 960106 | `bc576656` | 2 | **P234 broke,** for a bystander too. |
+| The same with one cancel | 960107 | `bc576656` | 2 | Held |
+| `waiver` | 960108 | `bc576656` | 2 | **P235 broke:** all 100 repeats for the waived venue entered. |
+| `one-full-session` | 960109 | `bc576656` | 4 | Held |
+| `overflow` | 960110 | `bc576656` | 8 | Held. A restore forgot 270,000 orders, the desk was back in 19 s, and 40,500 repeats got 504. |
+| `restore` | 960111 | `bc576656` | 4 | Held |
+| `disks` | 960112 | `bc576656` | 4 | **P19 broke:** 5 s after the recovery from a power cut of all, a child filled 0.5 s late at a venue with no expiries. |
+| `network` | 960113 | `bc576656` | 4 | **P217 broke** for one lease, whose timer a handover had started again, as documented. |
+| `waiver` | 960114 | `b504330e` | 2 | Held |
+| `full-session` | 960115 | `6b34d0d4` | 2 | The live engines kept their leases. **P234 broke** for the silent ones, whose leases of 10 s lasted 14.5 and 16.9 s. |
+| `flood`; `storm` | 960116; 960117 | `6b34d0d4` | 8; 4 | Held |
+| `zones`, with no faults | 960118 | `6b34d0d4` | 2 | Held |
+| `waiver-shards` | 960119 | `b0222557` | 2 | Held |
+
+**Waiting cancels cost live engines their leases.** Each resent cancel for a shard with no leader was repeated by itself every 250 ms. Tens of thousands of them kept an API thread that was short of CPU from its sockets for up to 13 s. Since `6b34d0d4` they take turns.
+
+**A silent engine's backlog renewed its lease** as it was handled. `2ad2b9ae` mends that for messages that the router has read. Those still in the socket are [a known limit](../docs/known-issues.md).
+
+P234 had an error of its own in 960104 and 960115. It expected a cancel to take effect after BusinessMessageReject reason 4, and now requires that it does not.
