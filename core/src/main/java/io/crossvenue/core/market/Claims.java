@@ -54,7 +54,9 @@ final class Claims {
         /** The same for size that the desk is withdrawing, which may be off the feed already. */
         LEAVING,
         /** The same for size that may have {@link MissingChildren left unreported}. */
-        MISSING
+        MISSING,
+        /** It gives back to takers the size of a resting child that has long gone unacknowledged. */
+        UNHEARD
     }
 
     private static final class Claim {
@@ -113,6 +115,7 @@ final class Claims {
 
         final PriceTotals joining = new PriceTotals();
         final PriceTotals leaving = new PriceTotals();
+        final PriceTotals unheard = new PriceTotals();
 
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
@@ -324,6 +327,10 @@ final class Claims {
         return totals(taker).spares.at(taker.cost(price));
     }
 
+    long unheard(Side taker, int price) {
+        return totals(taker).unheard.at(taker.cost(price));
+    }
+
     long held(Side taker, int price) {
         return totals(taker).held.at(taker.cost(price));
     }
@@ -362,6 +369,7 @@ final class Claims {
             case JOINING -> totals.joining.add(claim.cost, size);
             case LEAVING -> totals.leaving.add(claim.cost, size);
             case MISSING -> {}
+            case UNHEARD -> totals.unheard.add(claim.cost, size);
             case ALL -> totals.gone.add(claim.cost, sign);
             case AIMED, TAKEN -> totals.sizes.add(claim.cost, size);
             case SPARE -> {

@@ -213,7 +213,7 @@ public final class OwnBook {
 
     private long othersAt(OwnLevel level, Side maker, long displayed) {
         long left = claims == null ? 0 : claims.left(maker.opposite(), level.price());
-        return Math.max(0, displayed - level.total() - left);
+        return Math.max(0, lessOwn(maker.opposite(), level.price(), displayed) - left);
     }
 
     /** A child is aimed at this size, so it is on offer to no other. */
@@ -246,6 +246,31 @@ public final class OwnBook {
     /** The feed may not show this new resting child yet, so as much size at its price may be other firms'. */
     public void markJoining(Own resting, long size) {
         doubt(resting.id(), Claims.Kind.JOINING, resting, size, Long.MIN_VALUE);
+    }
+
+    /** Takers go on as if the child had never arrived, until it is {@link #heardOf}. */
+    public void markUnheard(Own resting) {
+        release(unheard(resting));
+        claims().claim(
+                        unheard(resting),
+                        Claims.Kind.UNHEARD,
+                        resting.side().opposite(),
+                        resting.price(),
+                        sizeOf(resting));
+    }
+
+    public void heardOf(Own resting) {
+        release(unheard(resting));
+    }
+
+    /** What would be free at the child's price if the feed did not show that child. */
+    public long freeSizeWithout(Own resting, long displayed) {
+        long counted = stands(unheard(resting)) ? 0 : sizeOf(resting);
+        return freeSize(resting.side().opposite(), resting.price(), displayed + counted);
+    }
+
+    private static String unheard(Own resting) {
+        return resting.id() + "/unheard";
     }
 
     /** The child ended then. The feed may still have to show that it came, before it shows that it went. */
@@ -360,7 +385,7 @@ public final class OwnBook {
     }
 
     private long lessOwn(Side taker, int price, long displayed) {
-        return displayed - restingSize(taker.opposite(), price);
+        return displayed - restingSize(taker.opposite(), price) + (claims == null ? 0 : claims.unheard(taker, price));
     }
 
     /** Whether any of the owner's claims has yet to end. */
@@ -438,13 +463,13 @@ public final class OwnBook {
 
     /** What is left of a displayed level for a taker: neither the desk's own nor claimed. */
     public long freeSize(Side taker, int price, long displayed) {
-        return unclaimed(taker, price, othersSize(taker.opposite(), price, displayed));
+        return unclaimed(taker, price, Math.max(0, lessOwn(taker, price, displayed)));
     }
 
     /** The same if the orders that hold size there gave it up. It is 0 if none does. */
     public long freeSizeOnceReleased(Side taker, int price, long displayed) {
         long held = claims == null ? 0 : claims.held(taker, price);
-        return held == 0 ? 0 : unclaimed(taker, price, othersSize(taker.opposite(), price, displayed) + held);
+        return held == 0 ? 0 : unclaimed(taker, price, Math.max(0, lessOwn(taker, price, displayed)) + held);
     }
 
     /** The same as {@link #freeSize}, with all the size that is in doubt.*/
