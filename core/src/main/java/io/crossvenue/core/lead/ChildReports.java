@@ -178,7 +178,7 @@ final class ChildReports implements Gateway.Listener {
 
     @Override
     public void unacknowledged(long order, String childId) {
-        withChild(order, childId, routing.effects::unacknowledged);
+        withChild(order, childId, routing.effects::absent);
     }
 
     @Override
