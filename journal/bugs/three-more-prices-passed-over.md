@@ -8,6 +8,7 @@ Each failed with `price-passed-over`, and we replayed each with the planner prin
 A taker [passed a lost child](lost-resting-child-hides-a-venue.md) only if its level was empty or its venue had not found it.
 
 **Fix.** A child that has gone unacknowledged for a second no longer counts against its level's size. A taker passes it if the level is too small to hold it. If that size is the child's own remainder after all, the venue's rule against self-trades keeps the two apart. `OwnOrdersTest` has the case.
+The first fix set that child's size to 0 in the desk's own book, which the checks on prices read too. `StandingStateTest` caught that, and only takers now leave the size out.
 
 ## The audit could not see a child that was never sent
 

@@ -178,7 +178,7 @@ final class ChildReports implements Gateway.Listener {
 
     @Override
     public void unacknowledged(long order, String childId) {
-        withChild(order, childId, routing.effects::absent);
+        withChild(order, childId, routing.effects::unacknowledged);
     }
 
     @Override

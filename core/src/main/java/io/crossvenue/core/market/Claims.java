@@ -54,7 +54,9 @@ final class Claims {
         /** The same for size that the desk is withdrawing, which may be off the feed already. */
         LEAVING,
         /** The same for size that may have {@link MissingChildren left unreported}. */
-        MISSING
+        MISSING,
+        /** It gives back to takers the size of a resting child that has long gone unacknowledged. */
+        UNHEARD
     }
 
     private static final class Claim {
@@ -113,9 +115,7 @@ final class Claims {
 
         final PriceTotals joining = new PriceTotals();
         final PriceTotals leaving = new PriceTotals();
-
-        /** What has been sent to join a level since it last grew. Only as much counts as is still {@link #joining}. */
-        final PriceTotals sentSinceGrowth = new PriceTotals();
+        final PriceTotals unheard = new PriceTotals();
 
         /** How many claims there are on all the size. */
         final PriceTotals gone = new PriceTotals();
@@ -145,36 +145,15 @@ final class Claims {
         totals(taker).othersBefore.put(taker.cost(price), Math.max(0, othersAtMost(taker, price, others)));
     }
 
-    void joins(String child, Side taker, int price, long size) {
-        totals(taker).sentSinceGrowth.set(taker.cost(price), unshown(taker, price) + size);
-        claim(child, Kind.JOINING, taker, price, size);
-        arrives(child, new Moment(Long.MIN_VALUE, NEVER));
-    }
-
-    /**
-     * The size of the new children whose level has not grown since they left. It is taken not to be on the feed, so no order
-     * waits to learn that. If another firm's size went just as theirs came, a taker misses, which hides no price.
-     */
-    long unshown(Side taker, int price) {
-        Totals totals = totals(taker);
-        return Math.min(totals.sentSinceGrowth.at(taker.cost(price)), totals.joining.at(taker.cost(price)));
-    }
-
-    /**
-     * Returns whether the level has grown by just the desk's new children, to just what other firms had besides.
-     *
-     * @param others the displayed size less that of all the desk's children
-     */
-    boolean grew(Side taker, int price, long growth, long others) {
+    /** Whether the level has grown by just the desk's new children, to just what other firms had besides. */
+    boolean onlyJoined(Side taker, int price, long growth, long others) {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
-        forgetUnshown(taker, price);
         Long before = totals.othersBefore.get(cost);
-        return growth == totals.joining.at(cost) && before != null && before == others - totals.left.at(cost);
-    }
-
-    void forgetUnshown(Side taker, int price) {
-        totals(taker).sentSinceGrowth.set(taker.cost(price), 0);
+        return growth > 0
+                && growth == totals.joining.at(cost)
+                && before != null
+                && before == others - totals.left.at(cost);
     }
 
     void forgetOthers(Side taker, int price) {
@@ -191,7 +170,7 @@ final class Claims {
         Totals totals = totals(taker);
         long cost = taker.cost(price);
         long surely = others - totals.left.at(cost);
-        long doubted = totals.doubtedSizes.at(cost) - unshown(taker, price);
+        long doubted = totals.doubtedSizes.at(cost);
         Long before = doubted == 0 || surely < 0 ? null : totals.othersBefore.get(cost);
         return before == null
                 ? surely + doubted
@@ -348,6 +327,10 @@ final class Claims {
         return totals(taker).spares.at(taker.cost(price));
     }
 
+    long unheard(Side taker, int price) {
+        return totals(taker).unheard.at(taker.cost(price));
+    }
+
     long held(Side taker, int price) {
         return totals(taker).held.at(taker.cost(price));
     }
@@ -366,7 +349,6 @@ final class Claims {
                 others
                         - totals.left.at(cost)
                         + totals.doubtedSizes.at(cost)
-                        - unshown(taker, price)
                         - totals.overtakingAndDoubted.at(cost)
                         - firm);
         return totals.gone.reaches(cost) ? 0 : Math.max(0, most);
@@ -387,6 +369,7 @@ final class Claims {
             case JOINING -> totals.joining.add(claim.cost, size);
             case LEAVING -> totals.leaving.add(claim.cost, size);
             case MISSING -> {}
+            case UNHEARD -> totals.unheard.add(claim.cost, size);
             case ALL -> totals.gone.add(claim.cost, sign);
             case AIMED, TAKEN -> totals.sizes.add(claim.cost, size);
             case SPARE -> {

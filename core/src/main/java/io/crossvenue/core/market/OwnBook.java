@@ -245,15 +245,32 @@ public final class OwnBook {
 
     /** The feed may not show this new resting child yet, so as much size at its price may be other firms'. */
     public void markJoining(Own resting, long size) {
-        claims().joins(resting.id(), resting.side().opposite(), resting.price(), size);
+        doubt(resting.id(), Claims.Kind.JOINING, resting, size, Long.MIN_VALUE);
     }
 
-    /** The child keeps its price, and has none of the size there until it is resized. */
-    public void markAbsent(Own resting) {
-        resize(resting, 0);
-        if (claims != null) {
-            claims.forgetUnshown(resting.side().opposite(), resting.price());
-        }
+    /** Takers go on as if the child had never arrived, until it is {@link #heardOf}. */
+    public void markUnheard(Own resting) {
+        release(unheard(resting));
+        claims().claim(
+                        unheard(resting),
+                        Claims.Kind.UNHEARD,
+                        resting.side().opposite(),
+                        resting.price(),
+                        sizeOf(resting));
+    }
+
+    public void heardOf(Own resting) {
+        release(unheard(resting));
+    }
+
+    /** What would be free at the child's price if the feed did not show that child. */
+    public long freeSizeWithout(Own resting, long displayed) {
+        long counted = stands(unheard(resting)) ? 0 : sizeOf(resting);
+        return freeSize(resting.side().opposite(), resting.price(), displayed + counted);
+    }
+
+    private static String unheard(Own resting) {
+        return resting.id() + "/unheard";
     }
 
     /** The child ended then. The feed may still have to show that it came, before it shows that it went. */
@@ -341,8 +358,7 @@ public final class OwnBook {
      */
     void levelChanged(Book book, Side taker, int price, long sizeBefore, long size) {
         expireClaims(book.feed());
-        long others = size - restingSize(taker.opposite(), price);
-        if (claims == null || (size > sizeBefore && claims.grew(taker, price, size - sizeBefore, others))) {
+        if (claims == null || claims.onlyJoined(taker, price, size - sizeBefore, lessOwn(taker, price, size))) {
             return;
         }
         claims.forgetOthers(taker, price);
@@ -369,7 +385,7 @@ public final class OwnBook {
     }
 
     private long lessOwn(Side taker, int price, long displayed) {
-        return displayed - restingSize(taker.opposite(), price) + (claims == null ? 0 : claims.unshown(taker, price));
+        return displayed - restingSize(taker.opposite(), price) + (claims == null ? 0 : claims.unheard(taker, price));
     }
 
     /** Whether any of the owner's claims has yet to end. */
@@ -447,7 +463,7 @@ public final class OwnBook {
 
     /** What is left of a displayed level for a taker: neither the desk's own nor claimed. */
     public long freeSize(Side taker, int price, long displayed) {
-        return Math.min(displayed, unclaimed(taker, price, Math.max(0, lessOwn(taker, price, displayed))));
+        return unclaimed(taker, price, Math.max(0, lessOwn(taker, price, displayed)));
     }
 
     /** The same if the orders that hold size there gave it up. It is 0 if none does. */

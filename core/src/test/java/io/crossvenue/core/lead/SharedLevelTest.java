@@ -271,15 +271,6 @@ class SharedLevelTest {
     }
 
     @Test
-    void sizeAheadOfANewColleagueIsTakenAtOnceIfItsLevelHasNotGrown() {
-        shard.a.asks(5_000, 100);
-        shard.b.asks(5_100, 100);
-        shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
-
-        assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_000);
-    }
-
-    @Test
     void aColleagueThatCameAndWentIsInNoDoubtOnceTheFeedShowsItsComing() {
         shard.b.asks(5_100, 100);
         long colleague = shard.submit(on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC)));
@@ -295,15 +286,12 @@ class SharedLevelTest {
         assertThat(pricesOf(shard.buy(TimeInForce.IOC))).containsExactly(5_100);
     }
 
-    /** The level grows after each colleague's child has left, so the feed may show that child. */
     @Test
     void doubtsOverLaterChildrenDoNotKeepAnOrderWaiting() {
         shard.a.asks(5_000, 100);
         shard.b.asks(5_100, 100);
         Terms sell = on("A", terms(Side.SELL, 100, 5_000, TimeInForce.GTC));
         shard.submit(sell);
-        shard.a.asks(5_000, 99);
-        shard.a.asks(5_000, 100);
         long order = shard.buy(TimeInForce.IOC);
         assertThat(pricesOf(order)).isEmpty();
 
@@ -312,8 +300,6 @@ class SharedLevelTest {
             shard.waitMillis(5);
             shard.a.feedCatchesUp();
             shard.submit(sell);
-            shard.a.asks(5_000, 99);
-            shard.a.asks(5_000, 100);
             shard.a.tells(earlier, ChildState.REJECTED);
         }
 

@@ -47,16 +47,25 @@ public final class ChildEffects {
         if (child.intent().resting()) {
             OwnBook book = bookOf(order, child);
             book.resize(Liquidity.ownChild(order, child), child.atRisk());
+            book.heardOf(Liquidity.ownChild(order, child));
             book.arrives(child.id(), when);
             liquidity.restingSizes.acknowledged(order, child);
             liquidity.gateway(child).funds().answered(child.id());
         }
     }
 
-    /** Its venue denies the child or has long been silent on it, so none of the size at its price counts as the child's. It keeps that price. */
+    /** Its venue has long been silent on the child, so what the feed shows at its price may be other firms'. */
+    public void unacknowledged(Order order, Child child) {
+        if (child.intent().resting() && child.state() == ChildState.PENDING) {
+            bookOf(order, child).markUnheard(Liquidity.ownChild(order, child));
+        }
+    }
+
+    /** Its venue does not have the child, so none of the size at its price is the child's. It keeps that price. */
     public void absent(Order order, Child child) {
         if (child.intent().resting()) {
-            bookOf(order, child).markAbsent(Liquidity.ownChild(order, child));
+            bookOf(order, child).resize(Liquidity.ownChild(order, child), 0);
+            bookOf(order, child).heardOf(Liquidity.ownChild(order, child));
         }
     }
 
@@ -198,6 +207,7 @@ public final class ChildEffects {
             liquidity.restingSizes.ended(order, child, endedAtMicros);
         }
         book.release(child.id());
+        book.heardOf(ours);
         book.release(leaving(child));
         book.release(shrinking(child));
     }

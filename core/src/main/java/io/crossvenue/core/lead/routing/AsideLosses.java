@@ -6,7 +6,6 @@ import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.market.LevelLoss;
-import io.crossvenue.core.market.OwnBook;
 import io.crossvenue.core.market.OwnLevel;
 import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Sizes;
@@ -111,9 +110,9 @@ final class AsideLosses {
 
     /** What the child's level shows besides the desk's other children there, and what has just left it. */
     private long shownBesideColleagues(Book book, Own child) {
-        OwnBook ours = liquidity.own(book);
-        long shown = book.side(child.side()).sizeAt(child.price());
-        return ours.freeSize(child.side().opposite(), child.price(), shown + ours.sizeOf(child));
+        return liquidity
+                .own(book)
+                .freeSizeWithout(child, book.side(child.side()).sizeAt(child.price()));
     }
 
     long slowRoundTripNs(Book book) {
