@@ -82,7 +82,7 @@ final class Refills {
     }
 
     private long worthLeftNs(Order order, Taker taker) {
-        long turnNs = awaitsItsTurn(order, taker) && mayTrade(order) ? Math.min(HORIZON_NS, 2 * fewTripsNs(order)) : 0;
+        long turnNs = awaitsItsTurn(order, taker) && mayTrade(order) ? Math.min(HORIZON_NS, fewTripsNs(order)) : 0;
         return Math.max(turnNs, forOwnTakesNs(order, taker)) - taker.work().ageNs(taker.nowNs());
     }
 
