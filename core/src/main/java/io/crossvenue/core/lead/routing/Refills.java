@@ -42,7 +42,7 @@ final class Refills {
     private static final int ORDERS_EACH_MAX = 50;
 
     /** However large the desk's orders are, a win of a few times this much is always worth a wait. */
-    private static final double WORTH_MAX_MICROS = 100e6;
+    private static final double WORTH_MAX_MICROS = 200e6;
 
     /** What a contract is worth to its trader, besides what it saves against the limit. */
     private static final long FILL_EACH_MICROS = 10_000;
