@@ -5,6 +5,7 @@ import io.crossvenue.core.order.ChildState;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,11 @@ public final class VenueAlarms {
     private static final int REJECTS_IN_A_ROW = 10;
     /** These are the market's doing, and not the venue's. A halt is shown as such. */
     private static final Set<String> HARMLESS_REJECTS = Set.of("would-take", "self-trade");
+
+    /** The router chooses each deadline, so a stall of its own has many children refused until it has learned the delay. */
+    private static final String MISSED_DEADLINE = "too-late";
+
+    private static final long LEARNING_NS = 5_000 * Time.MILLIS;
 
     private static final long SILENCE_NS = 5_000 * Time.MILLIS;
     /** Fewer may simply have been lost. */
@@ -32,6 +38,7 @@ public final class VenueAlarms {
     private long rejects;
     private int rejectsInARow;
     private long rejectedNs;
+    private @Nullable Long lateSinceNs;
     private int unanswered;
     private long unansweredSinceNs;
 
@@ -63,9 +70,16 @@ public final class VenueAlarms {
     void firstWord(VenueReport.Found report) {
         if (report.state() != ChildState.REJECTED) {
             rejectsInARow = 0;
+            lateSinceNs = null;
             return;
         }
         rejects++;
+        if (report.reason().equals(MISSED_DEADLINE)) {
+            lateSinceNs = Objects.requireNonNullElse(lateSinceNs, time.nowNs());
+            if (time.nowNs() - lateSinceNs < LEARNING_NS) {
+                return;
+            }
+        }
         if (report.trouble() != VenueReport.Trouble.HALTED && !HARMLESS_REJECTS.contains(report.reason())) {
             rejectedNs = time.nowNs();
             if (++rejectsInARow >= REJECTS_IN_A_ROW && isNews(Trouble.REJECTING)) {

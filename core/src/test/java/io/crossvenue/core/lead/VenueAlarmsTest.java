@@ -62,6 +62,17 @@ class VenueAlarmsTest {
         assertThat(alerts()).isEmpty();
     }
 
+    @Test
+    void missedDeadlinesRaiseAnAlertOnlyIfTheyGoOn() {
+        reject(10, "too-late");
+        assertThat(alerts()).isEmpty();
+
+        shard.waitMillis(5_000);
+        reject(10, "too-late");
+
+        assertThat(alerts()).singleElement().asString().contains("A has rejected 10 children in a row", "too-late");
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aVenueThatAnswersNothingRaisesOneAlertAndShowsSoUntilItAnswers(boolean takesLogons) {
