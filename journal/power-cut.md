@@ -193,3 +193,29 @@ The options were kept, since with 0.4.0's a cold `order-path` had refused nine t
 
 The rest has no large part. Positions take about 3% of the thread. The rehearsal is not to blame: in the leader's first 5 s it worked less than 0.4.0's did.
 A slower start also feeds itself, since clients repeat an order that has had no answer for 6 s. The profiled runs had 2,600 such repeats, against 0.4.0's 400.
+
+## Another search for the three seconds
+**The target of 6 s is still missed, and 0.4.0 is still quicker.** These are single runs of a shorter `outage`, on 12 cores of a busy machine. The kill came after 8 to 14 s of traffic. Each audit was clean.
+
+| Routers | Seed | First acknowledgement, s | Normal, s |
+|---|--:|--:|--:|
+| 0.4.0 | 83101 | 4.7 | 9 |
+| `bc576656` | 83101, 83102 | 5.8, 5.2 | 12, 12 |
+| That, with `Tier3LoadFeedback=1000` | 83102, twice | 6.0, 5.7 | 14, and not within 15 |
+| That too, and less inlining by the quick compiler | 83102 | 5.1 | 13 |
+| `bc576656` with the quick compiler alone | 83102 | 4.2 | 9 |
+| 0.4.0, profiled | 83103 | 5.4 | 11 |
+| `6b34d0d4`, profiled | 83103 | 5.9 | 14 |
+| `6b34d0d4` with 0.4.0's compiler options | 83103 | 4.6 | 11 |
+| `6b34d0d4` held at the tier that only counts calls | 83103 | 4.4 | 10 |
+
+We had guessed that the quick compiler's queue was the limit, since a quarter of the leader's thread was in the interpreter. Compiling sooner did speed up a lone rehearsal a little, and made the outage worse.
+
+Profiling and optimising cost two or three seconds here. In its first 5 s a router compiled 2,500 methods for profiling, and each router's optimiser took about two thirds of a core. We found no supported way on JDK 17 to hold both back for only the first seconds.
+Without them, trading was still not normal before 9 s, so 6 s needs a cheaper order as well.
+The leader's own profile is flat. Opening the archive, reading the snapshot and the replay took 0.87 s of its thread, against 0.58 s in 0.4.0.
+
+**The class archive lacked the FIX port,** since its tour traded only over HTTP. It now places an order over FIX too. A lone restarted router then loads about 385 classes from outside the archive, where it loaded 560.
+On two cores its first FIX logon and order took 70 to 226 ms (median 100 of ten), against 140 to 408 (183).
+
+**A false alarm.** A cold leader, like one with slow links, misses its children's deadlines until it has learned the delay. Up to three venues were then reported as rejecting every child. Such refusals now count only once they have gone on for 5 s.

@@ -34,6 +34,8 @@ One run of three routers at 100 orders a second, on four cores of a busy machine
 Traders who were connected to the slow router stayed there. The sound p99 is high, since other runs had about 95 ms, so these ratios need a quiet machine.
 
 `slow-leader` ran once at 50 orders a second, before that change to the timing of syncs. Its three faults brought three elections, and the audit was clean.
+It ran again at the peak, at `bc576656` on 12 cores, and was cut off before its audit. The lead moved after about 8, 6 and 5 s, each time with an alert.
+The p99 in each 5 s was 80 ms before. From 15 s after each fault it was about 220 with loss and 135 with delay, and it was back at 80 within 5 s of the slow disk. **So two of the three miss the target.** We suspect the traders who stay on the slow router.
 
 ## What it does not see
 Loss on the way to the venues alone, since only the freshest stamp of each second counts.

@@ -34,6 +34,7 @@ These three were not timed one by one.
 `busy-shard` then ran once each way with the busy shard's leader killed, and 8,000 book updates a second. No message was refused for its rate.
 In the simulator the p99 to done was 64 ms with four shards and 68 with one. On real processes, on five busy cores, it was 667 and 411, which misses the target of 1.25 times.
 On 14 cores of their own, with the full feed and the same kill, one pair had 83.2 and 83.5 ms, and no message was refused for its rate.
+At `6b34d0d4` on 12 cores of a busy machine, with a leader killed and seed 83301, four shards had 104 ms and one had 413. Again no message was refused for its rate.
 
 ## A burst of resting orders
 The rate is shared, but a shard can hold only its own part of the burst. Resting orders that find no room try again in rounds, and each round can spend only that part.

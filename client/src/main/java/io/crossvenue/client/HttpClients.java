@@ -15,7 +15,7 @@ import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the JDK's HTTP client. */
-final class HttpClients {
+public final class HttpClients {
     static final Duration CONNECT = Duration.ofSeconds(2);
 
     private HttpClients() {}
@@ -28,7 +28,7 @@ final class HttpClients {
                 : builder.sslContext(trusting(authority)).build();
     }
 
-    private static SSLContext trusting(Path authority) throws IOException {
+    public static SSLContext trusting(Path authority) throws IOException {
         try (InputStream pem = Files.newInputStream(authority)) {
             KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
             store.load(null, null);

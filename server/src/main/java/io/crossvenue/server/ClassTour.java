@@ -2,6 +2,7 @@ package io.crossvenue.server;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.crossvenue.client.ApiClient;
+import io.crossvenue.client.HttpClients;
 import io.crossvenue.config.ClusterInit;
 import io.crossvenue.config.RouterConfig;
 import io.crossvenue.platform.Address;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Loads the classes that a router uses, so that the launcher can archive them. It is a process of its own, which reads
@@ -53,10 +55,10 @@ public final class ClassTour {
             StandIns.serve(host, ports.get(3), ports.get(4));
             try (RouterProcess unused = RouterProcess.start(file, 0)) {
                 new Rehearsal().run(() -> {});
-                return trade(new ApiClient(
-                        List.of(config.httpUrl(0)),
-                        created.operatorKey(),
-                        config.credentials().authority()));
+                Path authority = Objects.requireNonNull(config.credentials().authority());
+                JsonNode order = trade(new ApiClient(List.of(config.httpUrl(0)), created.operatorKey(), authority));
+                FixTour.trade(HttpClients.trusting(authority), ports.get(2), "operator", created.operatorKey());
+                return order;
             } finally {
                 Replication.deleteWitnesses(host.memory(), config.witnessDir(), created.identity());
             }
