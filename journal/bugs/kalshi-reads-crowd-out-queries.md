@@ -16,3 +16,10 @@ The lab gives the routers the venue's whole limit (`PublishedTerms`). With 3 in 
 
 **Fix.** An adapter states its routine reads, and the router takes them off `queriesPerSec`, leaving at least two a second. The seed then had no message refused for its rate. `KalshiRunTest` has a scripted test.
 A pull's session leaves no such room, and the number of routers comes from each router's configuration.
+
+## When the feeds alone exceed the limit
+
+On `d48db51f`, a campaign with `--set venues.birch.protocol=kalshi --set venues.birch.queriesPerSec=15` failed seeds 72200125 and 72200195. Both had grown to eight routers or more, whose feeds read 16 times a second or more. After a reboot the shards asked for the venue's list in vain, and acknowledged nothing for 38 and 32 s.
+
+A feed that is refused for the rate now leaves out three routine polls in four, until 16 s have passed with no refusal. It can then notice a halt, or a market's scheduled opening or close, three seconds later. It leaves out no poll during a halt, and no read that a market waits for.
+With that change alone both seeds passed, and their longest times without an acknowledgement were 3.3 and 11.8 s. `KalshiRunTest` has a test with nine routers.

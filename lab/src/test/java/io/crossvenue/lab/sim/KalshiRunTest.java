@@ -86,6 +86,17 @@ class KalshiRunTest {
         assertThat(report.rateLimited()).isZero();
     }
 
+    @Test
+    void feedsThatWouldTakeTheWholeLimitLeaveAThirdOfIt() throws IOException {
+        run("durationSec=20", "orders.perSec=1", "cluster.routers=9", "venues.alder.queriesPerSec=15");
+        List<JsonNode> reads = ofAlder("query");
+        long lastMicros = reads.get(reads.size() - 1).get("t").asLong();
+
+        assertThat(reads)
+                .filteredOn(read -> lastMicros - read.get("t").asLong() < 15_000_000)
+                .hasSizeLessThan(15 * 10);
+    }
+
     private Report run(String... sets) {
         String[] all = Stream.concat(
                         Stream.of("venues.alder.protocol=kalshi", "venues.cedar.protocol=kalshi"), Stream.of(sets))

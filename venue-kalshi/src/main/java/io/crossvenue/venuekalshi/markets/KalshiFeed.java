@@ -8,6 +8,7 @@ import io.crossvenue.core.Time;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.venuekalshi.link.KalshiAccount;
 import io.crossvenue.venuekalshi.link.KalshiStream;
+import io.crossvenue.venuekalshi.link.RestAnswer;
 import io.crossvenue.venuekalshi.link.RestPool;
 import io.crossvenue.venuekalshi.wire.KalshiJson;
 import java.util.ArrayDeque;
@@ -33,6 +34,11 @@ public final class KalshiFeed implements FeedSession {
     private static final long FEE_TURN_NS = 250 * Time.MILLIS;
     private static final int TICKERS_PER_READ = 100;
 
+    /** The feeds of many routers could take a whole limit. So after a refusal for the rate, most of so many polls are left out. */
+    private static final int SPARING_POLLS = 16;
+
+    private static final int SPARING_POLLS_PER_READ = 4;
+
     private final Loop loop;
     private final ExchangeShards exchanges;
     private final Listener router;
@@ -53,6 +59,7 @@ public final class KalshiFeed implements FeedSession {
     private long lastRead;
 
     private long lastReadHeard;
+    private int sparingPollsLeft;
     private boolean reading;
     private boolean halted;
     private boolean closed;
@@ -109,8 +116,25 @@ public final class KalshiFeed implements FeedSession {
         if (closed) {
             return;
         }
+        sparingPollsLeft = Math.max(0, sparingPollsLeft - 1);
+        if (halted || sparingPollsLeft % SPARING_POLLS_PER_READ == 0) {
+            readRoutinely();
+        } else {
+            readAwaitedMarkets();
+        }
+        loop.schedule(POLL_NS, this::poll);
+    }
+
+    private void spareIfOverLimit(RestAnswer answer) {
+        if (answer.rateLimited()) {
+            sparingPollsLeft = SPARING_POLLS;
+        }
+    }
+
+    private void readRoutinely() {
         long poll = ++polls;
         reads.get("/exchange/status", answer -> {
+            spareIfOverLimit(answer);
             if (answer.ok()
                     && poll == polls
                     && halted == answer.body().path("trading_active").asBoolean(true)) {
@@ -125,7 +149,12 @@ public final class KalshiFeed implements FeedSession {
             inTurn.add(inTurn.remove());
         }
         readMarkets();
-        loop.schedule(POLL_NS, this::poll);
+    }
+
+    private void readAwaitedMarkets() {
+        if (toRead.size() > routine.size()) {
+            readMarkets();
+        }
     }
 
     private void needsReading(MarketBook book) {
@@ -145,14 +174,13 @@ public final class KalshiFeed implements FeedSession {
         long read = ++lastRead;
         Loop.Timer again = loop.schedule(READ_AGAIN_NS, () -> {
             reading = false;
-            if (toRead.size() > routine.size()) {
-                readMarkets();
-            }
+            readAwaitedMarkets();
         });
         List<MarketBook> batch = toRead.stream().limit(TICKERS_PER_READ).toList();
         String tickers = batch.stream().map(book -> book.ticker).collect(Collectors.joining(","));
         reads.get(RestPool.uri("/markets", "tickers", tickers, "limit", TICKERS_PER_READ), answer -> {
             again.cancel();
+            spareIfOverLimit(answer);
             reading &= read != lastRead;
             if (answer.ok() && answer.body().has("markets") && read > lastReadHeard) {
                 lastReadHeard = read;
