@@ -82,3 +82,19 @@ These are that thread's shares in its busiest four seconds, over the six runs. A
 | The watch over all contracts | 1 to 2% |
 
 Choosing cost most on seed 770202, where the divisions in a fee's rounding alone took 4 to 6% of the thread.
+
+## Cheaper plans
+`b0222557` makes plans cheaper and changes no decision: a simulated rush and campaign seeds 1 to 14 kept their fingerprints.
+The rush was seed 770202, with 10,000 buys in 5 s beside 2,000 other orders a second, on one router with 100 contracts. These are a profiler's samples of 2 ms, from one run of each version, side by side on two cores.
+
+| Change | Work counted | Before | After |
+|---|---|--:|--:|
+| Waiting orders are searched in order of arrival, and not in a tree for each price that they need | That search | 220 | 147 |
+| A level with no free size needs no search of its fee's rounding, and that search adds where it divided | A child's worst fill | 217 | 132 |
+| The last contract's books are remembered | Finding books | 215 | 123 |
+| The desk's blocks of rows are searched through one array | Finding a row | 18 | 18 |
+| All of them, with two smaller ones | All decisions | 3,990 | 3,691 |
+
+The fourth change is for 30,000 contracts, where finding a row was 3% of the real thread, so this run could not show its gain.
+**Decisions cost 7% less, which we estimate at 2% of the real thread. That cannot meet the target,** and it was not timed on real processes.
+In a profile on twelve cores, no method of our own had 2% of that thread, apart from writing to sockets. So the rush probably needs the committed ledger or the venues' messages moved off the leader's thread, which was not built.

@@ -63,3 +63,7 @@ These are paired simulated seeds, of 0.4.0 and then `94f72d3d`, with standard er
 The last has 15,000 standing orders within 2 to 8 cents of the market on six contracts, four venues, and a burst of 1,500 sells. **It does not show that the price is kept.**
 That row is from before the changes in `82d4f17d` and `8698a3a0`. With the routing of `7e40f1c5`, it lost 3.9 ± 4.2% of surplus and 2.0 ± 2.3 points of `fillShare`.
 Before those two changes, three seeds of `standing-book` lost 1.1 ± 0.4% of surplus.
+
+## Traced again
+One run of seed 770101 at `b4ae77c6` had a p99 of 246 ms and a clean audit, with a profiler on twelve cores of a busy machine. The leader's thread was about 90% full throughout, and the p99 to an acknowledgement was 85 ms.
+Venues' order sessions took 18% of it, committed entries 17%, deciding again 14%, new orders 12%, the feeds 10% and reviews of resting orders 8%. No design came of this.

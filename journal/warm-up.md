@@ -106,3 +106,21 @@ What was adopted: only the `router` command's options are read; a snapshot comes
 spent 4.8 s replaying; and the traders' ports open after the replay. With the whole lab on four cores, where a start is bound by the processors, that last
 took an outage's gap from 14.5 to 12.9 s, in one run each. With the binary formats as well it was 8.9 s, and a lone router served after 1.8 to 2.2 s.
 The prototype reached 6.2 s on ten cores.
+
+## Where `failover`'s tail is
+
+We traced one run of seed 770101 at `efcd25e7`, with a profiler on twelve cores of a busy machine. Its p99 to done was 171 ms, its longest gap 77 ms, and its audit was clean.
+Of 20,914 timed `ioc` orders, 899 took over 95 ms, where the target allows 209.
+
+| Orders that were due | Over 95 ms |
+|---|--:|
+| In the half second after a fault | 226 |
+| In the next half second | 65 |
+| From 1 to 1.5 s after it | 197 |
+| At other times | 411 |
+
+So the takeovers alone used up the allowance, and a second wave followed each a second later. The new leader's thread stayed 70 to 90% full for ten seconds, while its optimiser was busy.
+We guessed that the second wave was the first pass of `MarketMemory`, but the profile has almost none of that. It shows a collection, and no single large cost. Its cause is not known.
+
+**No design has been measured against this target.** Two are worth trying. `ContractWatch` could put off comparing listings, which took 8 to 11% of the thread in a takeover's first 400 ms.
+And the compiler could be made to inline `HashMap.getNode`, which takes 3 to 5% of a leader's thread. One run that was to be the baseline, of `026e0bc6`, had a p99 of 1,708 ms at a load of about 70 on 32 cores, so the comparison was given up.

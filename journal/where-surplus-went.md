@@ -71,10 +71,10 @@ Times are p99s to done in ms. Real figures are from before `450e2265`: medians o
 | `desk-peak`: 80 | **Missed:** 84 real, 70 simulated | [Firm claims, queues and shorter waits](firm-claims.md); [reaching past a leg, and fewer doubts](free-reach.md) |
 | Its p99.9: under 500 | Met: 372 real | [Several rules for refills](waiting-for-refills.md) |
 | Its children: 2.1 | **Missed:** 2.15 real, 2.05 simulated | Firm claims; [gathering pieces of a tenth, and of a fifth](waiting-for-refills.md#small-pieces) |
-| `failover`: 95 | **Missed:** 211 in one crowded real run, 71 simulated | Only the general ones. It has had no design of its own, and was not traced. |
+| `failover`: 95 | **Missed:** 211 in one crowded real run, 71 simulated | Only the general ones. It is [traced](warm-up.md#where-failovers-tail-is), and has had no design of its own. |
 | `hot-contract`: 100 | **Missed:** 106 and 115 in crowded real runs, 85 simulated | [The queue alone](crowds.md); firm claims alone; both |
-| `standing-book`: 130 | **Missed:** 176 real, 87 simulated | [Keeping a crowd aside](standing-book.md#making-the-work-follow-the-change); [a rising price, one venue, and fewer plans](standing-crowds.md) |
-| `big-night`: 100, with none refused | **Missed:** 1,569 real with 3 refused in three runs, 90 simulated | The queue with firm claims; [two ways to spare plans](crowds.md#what-a-rush-costs), in simulation only. The real rush's tail is untraced. |
+| `standing-book`: 130 | **Missed:** 176 real, 87 simulated | [Keeping a crowd aside](standing-book.md#making-the-work-follow-the-change); [a rising price, one venue, and fewer plans](standing-crowds.md). The thread is [still full](standing-crowds.md#traced-again). |
+| `big-night`: 100, with none refused | **Missed:** 1,569 real with 3 refused in three runs, 90 simulated | The queue with firm claims; [two ways to spare plans](crowds.md#what-a-rush-costs), and [cheaper plans](crowds.md#cheaper-plans), in simulation only. The real tail is [a queue for the leader's thread](crowds.md#the-first-rush-traced), and `4c5f2aad` refused thousands in two profiled runs of three. |
 | Its `fillShare`: 0.3.0's | Not compared | |
 | `price-run`: 450 | **Missed:** 500 simulated | [Four](running-prices.md), of which two reach 406 by changing a promise |
 | `sick-venue`, paying for speed: 300 | Met in simulation: 250 | [Two](paying-for-speed.md) |
