@@ -48,6 +48,29 @@ A lone searcher's slowest page took 156 ms. Searchers share one thread, so eight
 The medians rose by up to 0.4 and 2 ms with the own thread and hardly at all with the shared one. One run of each cannot tell whether the thread is the cause.
 The cost was not traced. The first suspect is garbage, since the worst search copies its 120 MB of rows onto the heap. Reading them into one buffer has not been tried.
 
+### Summaries of the rows
+
+Eight searchers missed the 200 ms because each read all 120 MB. Searches now leave a Bloom filter of 4 KB in memory for each 1,024 orders that they read (`SieveSummaries`), and later ones skip what it rules out.
+It holds each order's id, trader, contract, account and status, and the pair of trader and contract, whose lack defeated the Bloom filter above. A router keeps at most 50 MB of them, for its newest twelve million orders.
+
+| Option | Why not |
+|---|---|
+| More threads for searches | Not built. It would take that much more CPU from traders. |
+| Store the summaries | Not built. Every order would pay on every replica, although most desks seldom search. |
+
+The test was as above, but with three windows of 4 s each, and one trader who sent 300 orders a second. Each half is one run. The second had other work on its cores, as its line with no searcher shows.
+
+| Summaries | Searchers | To acknowledgement | A search by `clientOrderId` | By trader and contract | Pages a second |
+|---|--:|--:|--:|--:|--:|
+| No | 0 | 2.1 and 5.1 | | | |
+| No | 1 | 2.2 and 8.1 | 105 and 126 | 112 and 147 | 14 |
+| No | 8 | 2.3 and 9.0 | 559 and 677 | 574 and 664 | 23 |
+| Yes | 0 | 3.4 and 9.9 | | | |
+| Yes | 1 | 4.2 and 12.5 | 9 and 25 | 7 and 20 | 103 |
+| Yes | 8 | 4.6 and 18.3 | 34 and 142 | 33 and 55 | 225 |
+
+**The first searches after a start pay for it.** They took 380, 205, 134 and 122 ms, against 187, 126, 106 and 101. Searchers who never pause still slow traders, and now get ten times the pages for that.
+
 ## The report
 
 Sums kept at the time of writing would answer at once. But every order would pay for them, and with thousands of contracts a row for each minute and contract is hardly smaller than the orders.

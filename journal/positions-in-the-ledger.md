@@ -62,6 +62,19 @@ Near the end of that run, with about 41,000 positions, each of the desk's sums t
 A second run (seed 44901, on 12 quiet cores that the readers shared) had them during every other two seconds, 24 times. The p99 to done was 87.4 ms without readers and 87.5 with them. To acknowledgement it was 10.8 and 13.2.
 Both were worse with readers in two thirds of that run and better in the last, so an effect of a few milliseconds is neither shown nor ruled out.
 
+Six more runs of 39 s on 32 cores had them during every other 1.3 s. The host withheld CPU: its cores waited 180 to 350 s in each run, and 810 s in the first. Every audit was clean. Times are p99s in ms, without and with the readers.
+
+| Seed | Commit | To acknowledgement | To done | A read's median |
+|---|---|--:|--:|--:|
+| 44020076 | `82c05a04` | 2,256 and 1,228 | 2,509 and 1,580 | 1,209 |
+| 44030729 | `a830fa95` | 14.1 and 17.4 | 88 and 100 | 9 |
+| 44016150 | `82c05a04` | 32.4 and 38.6 | 115 and 138 | 14 |
+| 44005741 | `a830fa95` | 20.6 and 24.9 | 97 and 112 | 14 |
+| 44004655 | `82c05a04` | 22.3 and 25.7 | 99 and 119 | 10 |
+| 44012996 | `a830fa95` | 19.6 and 24.6 | 103 and 103 | 11 |
+
+**On such a host the readers do move the p99,** by 3 to 6 ms to acknowledgement in all five usable runs, and by up to 23 ms to done. The cause was not traced. A read looks up each row's mark on the shard's thread, which is the first suspect.
+
 ## The statement
 
 It works back from the present rows through the kept orders. Its first form changed days that were over: profit was a running total at the present mark, a corrected result moved the whole payout, and retiring a contract blanked its rows.

@@ -33,8 +33,10 @@ public interface FinishedOrders {
     /**
      * Searches the numbers below {@code beforeNumber} and from {@code lowestNumber} up, for a few milliseconds. It is empty while the orders of an
      * earlier release are being indexed.
+     *
+     * @param shards how many share the router's memory for searches
      */
-    Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit);
+    Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit, int shards);
 
     /** Every match from the number {@code restBelow} up, highest first. */
     record Found(List<Order> orders, long restBelow) {}

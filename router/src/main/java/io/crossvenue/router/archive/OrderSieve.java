@@ -9,6 +9,7 @@ import io.crossvenue.platform.Tables.Table;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -26,11 +27,15 @@ final class OrderSieve {
     /** Fetching a row costs about as much as so many bytes in it. */
     private static final int ROW_BYTES = 1 << 10;
 
+    /** Summarising a block costs as much as reading it, so one search does that for only a fifth of those that it reads. */
+    private static final int SUMMARIES_PER_SEARCH = 48;
+
     static final long CATCH_UP_PAUSE_NS = 20_000_000;
     private static final int CATCH_UP_ORDERS = 4_096;
     private static final int SWEEP_EVERY = 50_000;
 
     private final Tables tables;
+    private final SieveSummaries summaries = new SieveSummaries();
     private volatile SieveRows unwritten = new SieveRows();
 
     /** An earlier release stored the orders between these versions, and they have no rows yet. */
@@ -61,6 +66,7 @@ final class OrderSieve {
     }
 
     void written() {
+        summaries.written(unwritten.blockNumbers());
         unwritten = new SieveRows();
     }
 
@@ -87,16 +93,48 @@ final class OrderSieve {
     }
 
     /** Looks at the numbers below {@code before} and from {@code lowest} up, until it has about as many as are wanted. */
-    Candidates search(OrderFilter filter, long before, long lowest, int wanted) {
+    Candidates search(OrderFilter filter, long before, long lowest, int wanted, int shards) {
         long highestBlock = (before - 1) >> SieveRows.BLOCK_BITS;
         long lowestBlock = lowest >> SieveRows.BLOCK_BITS;
         Search search = new Search(filter, before, lowest, wanted, unwritten.blocks(lowestBlock, highestBlock));
-        tables.scan(Table.GENERAL, Rows.sieve(highestBlock, 0), Rows.sieve(lowestBlock, Long.MAX_VALUE), (key, row) -> {
-            long block = Rows.blockInSieve(key);
-            return search.siftUnwrittenFrom(block) && search.sift(block, row);
-        });
+        long writes = summaries.writes();
+        for (long from = highestBlock; from >= lowestBlock; ) {
+            from = siftWritten(search, from, lowestBlock, shards);
+        }
+        search.made.forEach((block, summary) -> summaries.offer(block, summary, writes, shards));
         search.siftUnwrittenFrom(0);
         return new Candidates(search.numbers.descendingSet(), search.restBelow);
+    }
+
+    /** Reads down to a block that its summary rules out. Returns the block to go on from, or -1 at the end. */
+    private long siftWritten(Search search, long highestBlock, long lowestBlock, int shards) {
+        long[] goOnFrom = {-1};
+        tables.scan(Table.GENERAL, Rows.sieve(highestBlock, 0), Rows.sieve(lowestBlock, Long.MAX_VALUE), (key, row) -> {
+            long block = Rows.blockInSieve(key);
+            if (block != search.lastWrittenBlock) {
+                long next = summaries.skip(block, search.filter, search.traits);
+                if (next < block) {
+                    goOnFrom[0] = next;
+                    return false;
+                }
+            }
+            if (!search.siftUnwrittenFrom(block) || !search.sift(block, row)) {
+                return false;
+            }
+            // A summary must begin with its block's first row.
+            if (block != search.lastWrittenBlock
+                    && search.made.size() < SUMMARIES_PER_SEARCH
+                    && summaries.wants(block, shards)) {
+                search.made.put(block, new SieveSummaries.Summary());
+            }
+            search.lastWrittenBlock = block;
+            SieveSummaries.Summary summary = search.made.get(block);
+            if (summary != null) {
+                summary.addRow(row);
+            }
+            return true;
+        });
+        return goOnFrom[0];
     }
 
     /** This version or a later one, such that no order in between entered in the span. */
@@ -150,7 +188,9 @@ final class OrderSieve {
     /** It is shown rows from the highest block down, and stops only between two blocks. */
     private static final class Search {
         final NavigableSet<Long> numbers = new TreeSet<>();
+        final Map<Long, SieveSummaries.Summary> made = new HashMap<>();
         long restBelow;
+        long lastWrittenBlock = -1;
 
         private final OrderFilter filter;
         private final OrderTraits traits;

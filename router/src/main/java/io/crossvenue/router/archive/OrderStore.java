@@ -162,12 +162,12 @@ public final class OrderStore implements FinishedOrders, AutoCloseable {
     }
 
     @Override
-    public Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit) {
+    public Optional<Found> find(OrderFilter filter, long beforeNumber, long lowestNumber, int limit, int shards) {
         if (sieve.isBehind()) {
             return Optional.empty();
         }
         OrderSieve.Candidates candidates =
-                sieve.search(filter, beforeNumber, lowestNumber, Math.min(limit, CANDIDATES_MAX));
+                sieve.search(filter, beforeNumber, lowestNumber, Math.min(limit, CANDIDATES_MAX), shards);
         OrderPage page = new OrderPage(limit);
         int read = 0;
         for (long number : candidates.numbers()) {

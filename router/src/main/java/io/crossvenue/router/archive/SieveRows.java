@@ -64,6 +64,10 @@ final class SieveRows {
         return size;
     }
 
+    synchronized List<Long> blockNumbers() {
+        return List.copyOf(blocks.keySet());
+    }
+
     /** The rows of these blocks, highest first. */
     synchronized Deque<Map.Entry<Long, byte[]>> blocks(long lowest, long highest) {
         Deque<Map.Entry<Long, byte[]>> rows = new ArrayDeque<>();

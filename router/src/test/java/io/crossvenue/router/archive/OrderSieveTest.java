@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderFilter;
 import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.OrderTraits;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.platform.Tables;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +51,38 @@ class OrderSieveTest {
     }
 
     @Test
+    void aBlockThatWasSearchedInVainShowsAnOrderThatFinishesLater() {
+        try (OrderStore store = open()) {
+            fill(store, 2);
+            store.index();
+            OrderFilter filter = new OrderFilter("late", "LATE", "late", "", List.of(), 0, Long.MAX_VALUE);
+            Supplier<List<Order>> found = () ->
+                    store.find(filter, Long.MAX_VALUE, 0, 10, 1).orElseThrow().orders();
+            assertThat(found.get()).isEmpty();
+
+            OrderKey key = new OrderKey("late", "LATE", "late");
+            store.append(Finished.packed(List.of(Finished.order(1, ++version, key, Side.BUY, 5))));
+            assertThat(found.get()).extracting(Order::key).containsExactly(key);
+            store.index();
+            assertThat(found.get()).extracting(Order::key).containsExactly(key);
+            assertThat(found.get()).as("by the new summary").hasSize(1);
+        }
+    }
+
+    @Test
+    void aSummaryThatWasMadeDuringAWriteRulesNothingOut() {
+        OrderFilter filter = new OrderFilter("late", "", "", "", List.of(), 0, Long.MAX_VALUE);
+        SieveSummaries summaries = new SieveSummaries();
+        long before = summaries.writes();
+        summaries.written(List.of(7L));
+
+        summaries.offer(7, new SieveSummaries.Summary(), before, 1);
+        summaries.offer(8, new SieveSummaries.Summary(), summaries.writes(), 1);
+
+        assertThat(summaries.skip(8, filter, new OrderTraits(filter))).isEqualTo(7);
+    }
+
+    @Test
     void anEarlierReleasesOrdersAreNotCalledMissingWhileTheyAreIndexed() {
         try (OrderStore store = open()) {
             fill(store, 1);
@@ -66,7 +100,7 @@ class OrderSieveTest {
 
         try (OrderStore store = open()) {
             store.catchSieveUp();
-            assertThat(store.find(filter(), Long.MAX_VALUE, 0, 10)).isEmpty();
+            assertThat(store.find(filter(), Long.MAX_VALUE, 0, 10, 1)).isEmpty();
         }
         try (OrderStore store = open()) {
             while (store.sieveIsBehind()) {
@@ -104,7 +138,7 @@ class OrderSieveTest {
             List<Long> found = new ArrayList<>();
             for (long before = Long.MAX_VALUE; before > 0; ) {
                 long lowest = random.nextBoolean() ? 0 : Math.max(0, before - 1 - random.nextInt(3_000));
-                FinishedOrders.Found page = store.find(filter, before, lowest, 1 + random.nextInt(400))
+                FinishedOrders.Found page = store.find(filter, before, lowest, 1 + random.nextInt(400), 1)
                         .orElseThrow();
                 page.orders().forEach(order -> found.add(order.version()));
                 before = page.restBelow();

@@ -157,7 +157,8 @@ public final class OrderStoreBenchmark {
         OrderFilter filter = new OrderFilter(trader, contract, id, "", List.of(), 0, Long.MAX_VALUE);
         int wanted = 100;
         for (long before = Long.MAX_VALUE; before > 0 && wanted > 0; ) {
-            FinishedOrders.Found found = store.find(filter, before, 0, wanted).orElseThrow();
+            FinishedOrders.Found found =
+                    store.find(filter, before, 0, wanted, 1).orElseThrow();
             wanted -= found.orders().size();
             before = found.restBelow();
         }

@@ -31,14 +31,16 @@ final class FilteredList {
 
     private final CommittedLedger committed;
     private final OrderLists.Stored archive;
+    private final int shards;
     private final Caller caller;
     private final Call.Find call;
     private final List<Order> found = new ArrayList<>();
     private int work;
 
-    FilteredList(CommittedLedger committed, OrderLists.Stored archive, Caller caller, Call.Find call) {
+    FilteredList(CommittedLedger committed, OrderLists.Stored archive, int shards, Caller caller, Call.Find call) {
         this.committed = committed;
         this.archive = archive;
+        this.shards = shards;
         this.caller = caller;
         this.call = call;
     }
@@ -65,7 +67,7 @@ final class FilteredList {
         archive.read(
                 caller,
                 orders -> filter.wantsFinished()
-                        ? orders.find(filter, before, lowest, wanted)
+                        ? orders.find(filter, before, lowest, wanted, shards)
                         : Optional.of(new FinishedOrders.Found(List.of(), lowest)),
                 stored -> goOn(
                         held,

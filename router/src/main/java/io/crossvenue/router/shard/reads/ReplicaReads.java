@@ -35,6 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaReads {
     private static final Logger LOG = LoggerFactory.getLogger(ReplicaReads.class);
 
+    private final int shards;
     private final Host host;
     private final CommittedLedger committed;
     private final Function<String, BookCopy> books;
@@ -51,6 +52,7 @@ public final class ReplicaReads {
 
     /** @param sliced runs a task when the loop has time for it */
     public ReplicaReads(
+            int shards,
             Host host,
             Loop loop,
             Executor sliced,
@@ -58,6 +60,7 @@ public final class ReplicaReads {
             Archive archive,
             long retentionMillis,
             Function<String, BookCopy> books) {
+        this.shards = shards;
         this.host = host;
         this.sliced = sliced;
         this.committed = committed;
@@ -153,7 +156,7 @@ public final class ReplicaReads {
         } else if (query instanceof Call.Newest newest) {
             lists.newest(caller, newest);
         } else if (query instanceof Call.Find find) {
-            new FilteredList(committed, searched, caller, find).searchBelow(find.beforeNumber());
+            new FilteredList(committed, searched, shards, caller, find).searchBelow(find.beforeNumber());
         } else if (query instanceof Call.TallyExecution tally) {
             new ExecutionReads(committed, searched).tally(caller, tally);
         } else if (query instanceof Call.Finished finished) {

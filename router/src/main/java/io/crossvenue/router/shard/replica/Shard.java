@@ -119,6 +119,7 @@ public final class Shard implements StateMachine {
                         replica())));
         Executor sliced = new SlicedTasks(loop);
         reads = new ReplicaReads(
+                context.settings().membership().shards(),
                 context.host(),
                 loop,
                 sliced,
