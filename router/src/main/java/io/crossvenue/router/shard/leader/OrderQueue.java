@@ -127,8 +127,6 @@ public final class OrderQueue<T> {
             admitted = 0;
             if (offered < limits.backlog()) {
                 // What a new leader inherits came over a whole outage, and says nothing of the pace.
-                // Most of it waits in the clients, so a queue that stays as long does not show that it is stuck either.
-                backlogBeganNs = nowNs;
                 countBeganNs = nowNs;
                 offeredBeforeCount = offered;
             }
