@@ -22,4 +22,4 @@ A pull's session leaves no such room, and the number of routers comes from each 
 On `d48db51f`, a campaign with `--set venues.birch.protocol=kalshi --set venues.birch.queriesPerSec=15` failed seeds 72200125 and 72200195. Both had grown to eight routers or more, whose feeds read 16 times a second or more. After a reboot the shards asked for the venue's list in vain, and acknowledged nothing for 38 and 32 s.
 
 A feed that is refused for the rate now leaves out three routine polls in four, until 16 s have passed with no refusal. It can then notice a halt, or a market's scheduled opening or close, three seconds later. It leaves out no poll during a halt, and no read that a market waits for.
-With that change alone both seeds passed, and their longest times without an acknowledgement were 3.3 and 11.8 s. `KalshiRunTest` has a test with nine routers.
+With that change alone both seeds passed, and their longest times without an acknowledgement were 3.3 and 11.8 s. In `KalshiRunTest`, nine routers read 169 times in 15 s, where they had read 275 times and the limit allows 225. Only the feeds that are refused slow down, so a first guess of under 150 was wrong. With one shard that test passed without the fix, so it has three.

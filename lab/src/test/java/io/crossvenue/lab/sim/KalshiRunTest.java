@@ -87,14 +87,19 @@ class KalshiRunTest {
     }
 
     @Test
-    void feedsThatWouldTakeTheWholeLimitLeaveAThirdOfIt() throws IOException {
-        run("durationSec=20", "orders.perSec=1", "cluster.routers=9", "venues.alder.queriesPerSec=15");
+    void theFeedsOfNineRoutersKeepWithinTheLimit() throws IOException {
+        run(
+                "durationSec=20",
+                "orders.perSec=1",
+                "cluster.routers=9",
+                "cluster.shards=3",
+                "venues.alder.queriesPerSec=15");
         List<JsonNode> reads = ofAlder("query");
         long lastMicros = reads.get(reads.size() - 1).get("t").asLong();
 
         assertThat(reads)
                 .filteredOn(read -> lastMicros - read.get("t").asLong() < 15_000_000)
-                .hasSizeLessThan(15 * 10);
+                .hasSizeLessThan(15 * 15);
     }
 
     private Report run(String... sets) {
