@@ -95,7 +95,7 @@ In three runs of three, the engine and a bystander lost their leases. On four qu
 
 In one run of the same story, seed and number of cores, both leases held, and all 14,000 were answered 2.9 s after the shard's return.
 
-Held messages also renewed the lease a second time when they were handled, so an engine that fell silent behind 14,000 cancels kept a lease of 10 s for 14.5 s. They now renew it only on arrival.
+An engine that fell silent behind 14,000 cancels kept a lease of 10 s for 14.5 s. Held messages renewed it a second time when they were handled, and now do so only on arrival. That was not the main cause, since the next run on two crowded cores took 14.4 s.
 Bytes past the bound wait in the socket, where nothing dates them, so they count from when they are read.
 
 ## While no Logon can succeed

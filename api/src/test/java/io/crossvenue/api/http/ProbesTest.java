@@ -157,6 +157,12 @@ class ProbesTest {
         beneathTls = server.raw("");
         beneathTls.setTcpNoDelay(true);
         client = secure ? tls.clients().createSocket(beneathTls, "127.0.0.1", server.port(), true) : beneathTls;
+        if (secure) {
+            // A connection whose handshake met a stall stays on its API thread until a request comes well after an
+            // answer.
+            assertThat(ask(PROBE)).isEqualTo(200);
+            LockSupport.parkNanos(4 * HeldClient.IN_FLIGHT_NS);
+        }
         assertThat(ask(PROBE)).isEqualTo(200);
         assertThat(ask(PROBE)).isEqualTo(200);
     }
