@@ -50,6 +50,9 @@ It took about 7,400 a second, with no election and a clean audit, and acknowledg
 
 Another, at `8a4c8c40` on 14 cores, went from 8,000 a second to 24,000 for 30 s, and then to 6,000. It took about half, with no election and a clean audit. From 5 s afterwards the p99 was 25 ms. The seconds before that were not timed apart.
 
+A third, at `74543c60` on 12 cores with seed 5401, took 10,000 a second for 5 s with none refused. It was then offered 20,000 for 30 s, and took 10,059 a second, with a clean audit. From 1 s afterwards none was refused, and the p99 to an acknowledgement was under 30 ms.
+But it had one election, about a second into the flood, when a leader missed its heartbeats. The same router won it.
+
 ## Still open
 
 **`ten-desks` collapsed.** One run at `b7364830` on 32 AMD EPYC cores, with seed 4310 and 38 timed seconds, refused 117,785 of 358,390 orders. It had no election, and failed its audit with 72,447 `late-final` and 54 `not-final`.

@@ -171,6 +171,18 @@ The leader had the same fault, since it cut any queue of 1,500 that was 10 s old
 After a power cut, the excuse ran out too soon. It began at the election, though the shard takes no order until the venues have listed their children. And it was lost if no order came within 2 s, while `/v1/ready` still failed.
 A front now counts a closed shard as one with no leader, so the time begins at the reopening. `ShardClientTest` stages that. Routers that are still falling behind 10 s later refuse as in any flood, since the orders would otherwise time out in doubt.
 
+## A long backlog is still cut
+That fix did not stop the refusals. These are one run each on 12 cores of a crowded machine, at the peak's orders with 50,000 updates a second, TLS, and a reboot of all for 4 s. The seed was 5403, and every audit passed.
+
+| Code | Refused | Of those, with a 429 |
+|---|--:|--:|
+| `b1d0c360`, before | 2,697 | 1,722 |
+| **The excuse begins at the reopening** (`74543c60`, which has other changes too) | 2,333 | 1,701 |
+| A leader's 10 s for a stuck queue also begin after its first 10,000 orders (`0296e7b5`, reverted) | 2,496 | 2,061 |
+
+The routers were taking over 1,000 orders a second, so the backlog was draining. The last run logged who began the flood, and it was the leader, by its rule for pace.
+It had been offered 30,739 submits, the last 20,952 in 9.7 s, because clients repeated their unanswered orders. So the guess of the rule for a stuck queue was at best half right. Leaving repeats out of the pace was not tried.
+
 ## The cold leader beside 0.4.0's
 These runs of `e92f8c9f` were a shorter `outage`: the kill came after 8 s of traffic, 15 s followed it, and resting orders lived 8 s at most. Two ran at a time, each on 16 of 32 AMD EPYC cores, with seeds 55111 to 55113.
 Every audit passed. The host withheld much of the processors' time from the first seed's runs, whose figures are in brackets.

@@ -24,8 +24,8 @@
 | `desk-peak` on 0.65 of the cores | Missed, at 0.85 | [Three ways to share entries and syncs](cycle.md#fewer-entries-and-syncs-at-the-peak) |
 | `big-night` doubled, with none refused and a p99 under 200 ms | Missed. Even undoubled, its p99 is about 1.6 s. | None at the doubled rates |
 | `ten-desks` with none refused and a p99 under 200 ms | Missed. Its clean cold runs refused 22,000 to 50,000. Once warm, one had a p99 of 170 to 380 ms in each 10 s, and 2.3 s in the burst's. | Those against storms, and more threads |
-| Twice the limit for 30 s: 80% of the best rate, no election, a clean audit, and normal 3 s later | [Each part was seen](levelling-off.md#result), but not all in one run. | Two kinds of client, and four sets of options |
-| `flood-queued` passes on nine cores | Met | |
+| Twice the limit for 30 s: 80% of the best rate, no election, a clean audit, and normal 3 s later | [Each part was seen](levelling-off.md#result), but not all in one run. The last missed only by one election. | Two kinds of client, and four sets of options |
+| `flood-queued` passes on nine cores | Met, last at `74543c60` with seed 5402 | |
 | 60,000 cancels hold up nobody for a second | [Met](levelling-off.md#cancels), at 0.2 s | |
 | `outage` recovers no slower | Missed. It takes [12 to 14 s, against 9 to 11](power-cut.md). | The compiler's options, and a new rule for jams |
 

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     private static final QueueLimits LIMITS = QueueLimits.DEFAULT;
@@ -154,6 +155,16 @@ class OrderQueueTest implements Time, OrderQueue.Outcomes<Integer> {
     void aNewLeadersBacklogIsNoFloodOnceOrdersComeAtTheUsualPace() {
         offer(LIMITS.backlog() - 1_000);
         run(300, 10, 10);
+
+        assertThat(shed).isEmpty();
+    }
+
+    /** Most of it waits in the clients, which send an order or a repeat for each that the leader takes. */
+    @Test
+    @ExpectedToFail(value = "journal/power-cut.md", withExceptions = AssertionError.class)
+    void aLongOutagesBacklogIsNoFloodWhileTheLeaderKeepsUpWithIt() {
+        offer(3_000);
+        run(1_000, 10, OrderQueue.SLICE);
 
         assertThat(shed).isEmpty();
     }
