@@ -176,7 +176,7 @@ That fix did not stop the refusals. These are one run each on 12 cores of a crow
 
 | Code | Refused | Of those, with a 429 |
 |---|--:|--:|
-| `b1d0c360`, before | 2,697 | 1,722 |
+| `4c5f2aad`, before | 2,697 | 1,722 |
 | **The excuse begins at the reopening** (`74543c60`, which has other changes too) | 2,333 | 1,701 |
 | A leader's 10 s for a stuck queue also begin after its first 10,000 orders (`0296e7b5`, reverted) | 2,496 | 2,061 |
 

@@ -146,7 +146,7 @@ The copy then ran on ten cores, which is more than it can bear, three at a time 
 | Those, and refusing what has waited 500 ms | 5304 | 991,947 | 29,509 | 100,700 | 51 | 9,460 | 16 |
 | **All four fixes** | 5305 | 348,452 | 55,645 | 70,132 | 42 | 2,958 | 12 |
 
-The first run also had one `fill-after-expiry`, which was not traced. Twelve more runs had 759 to 1,624 s withheld for each three. Every design collapsed in those, and none was audited in time.
+The first run also had one `fill-after-expiry`. Its venues keep no expiries, so a late cancel is the likely cause, but the audit found no excuse and the records were not kept. Twelve more runs had 759 to 1,624 s withheld for each three. Every design collapsed in those, and none was audited in time.
 The old code acknowledged 350 to 10,141 of about 132,000 orders there, and the new designs 254 to 4,186. FIX ports still refused connections in all of them.
 
 ### Designs that lost
