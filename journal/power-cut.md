@@ -229,5 +229,6 @@ The leader's own profile is flat. Opening the archive, reading the snapshot and 
 
 **The class archive lacked the FIX port,** since its tour traded only over HTTP. It now places an order over FIX too. A lone restarted router then loads about 385 classes from outside the archive, where it loaded 560.
 On two cores its first FIX logon and order took 70 to 226 ms (median 100 of ten), against 140 to 408 (183).
+That is too little to show in the outage. With seeds 83104 and 83105 it was normal after 13 and 12 s, against 12 and 12 at `6b34d0d4`.
 
 **A false alarm.** A cold leader, like one with slow links, misses its children's deadlines until it has learned the delay. Up to three venues were then reported as rejecting every child. Such refusals now count only once they have gone on for 5 s.

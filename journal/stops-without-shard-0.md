@@ -21,3 +21,6 @@ without shard 0 hearing of it. So it then dials shard 0 again, which starts the 
 
 **A false alarm.** Campaign seed 72001436 said at `bc576656` that a kill with the rescue key was lost. Shard 0 had saved it. The simulated operator then lifted the desk's switch, as it had meant to since a kill of its own during the traffic.
 The stories after trading now wait for that lift, and a lift that never ends fails the seed.
+
+**On real processes.** Four routers lost their witnesses, and two of them shard 0's folder too. An operator's key then could not be confirmed, and a kill with `rescue.key` cancelled shard 1's nine children.
+With one router left off instead, no shard had a leader, since each waits to hear whether it has moved there. Only a pull or a vouch helps then. With a lasting witness, both shards came back without that router.
