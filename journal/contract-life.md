@@ -61,10 +61,12 @@ A `SymbolIndex` with eight times as many buckets copies less at each step, but g
 
 A crowded machine was not the cause. On 12 quiet cores, six such uploads, three seconds apart, gave 50, 47, 58, 119, 72 and 71 ms, and idle 13.
 Each router had 1.0 to 1.5 GB in use after a collection. Young pauses took 28 to 45 ms. Once uploads had left enough garbage for mixed collections, those took up to 111 ms.
-A follower then held 690 MB in 20 million objects, of which a collection must move whatever shares a region with garbage. These are the largest parts that could go. None has been tried.
+A follower then held 690 MB in 20 million objects, of which a collection must move whatever shares a region with garbage. These are the largest parts that could go.
 
-- Each of 597,000 books is 13 objects even with no price. Its two stale ladders and two `LastPrice` could be made at first use.
+- Each of 597,000 books was 13 objects even with no price. Its two stale ladders and two `LastPrice` are now made at first use, which saves 4.8 million objects and 123 MB.
 - A router has each contract twice, in its ledger and in its own copy of the desk, and a leader three times. Each copy has an empty map of terms, and its own strings.
+
+Six uploads before the books shrank gave 50, 51, 58, 128, 98 and 54 ms, and idle 5. Six afterwards shared their cores with other work, and gave 76 to 192 ms, and idle 30. So no gain in time has been shown.
 
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
 This was the core alone. `DailyListingsTest` plays the same year on three whole routers, in virtual time, with a position in each contract and edits of 100 rows. It took 26 minutes on a shared core.

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class Book {
     public static final int NO_PAYOUT = -1;
 
+    /** A desk can have 600,000 books that never show a price. They share this, and make no {@link LastPrice}. */
+    private static final Ladder NO_LEVELS = new Ladder(false);
+
     private final int number;
     private final String contract;
     private final VenueBooks feed;
@@ -22,14 +25,14 @@ public final class Book {
     private final Outcome listed;
     private final Ladder bids = new Ladder(true);
     private final Ladder asks = new Ladder(false);
-    private final LastPrice lastBid = new LastPrice(Side.BUY);
-    private final LastPrice lastAsk = new LastPrice(Side.SELL);
+    private @Nullable LastPrice lastBid;
+    private @Nullable LastPrice lastAsk;
     private State state = State.AWAITED;
 
     /** The book when its feed last broke. */
-    private Ladder staleBids = new Ladder(true);
+    private Ladder staleBids = NO_LEVELS;
 
-    private Ladder staleAsks = new Ladder(false);
+    private Ladder staleAsks = NO_LEVELS;
     private long staleSinceMicros;
     /** The feed's batch that brings the snapshot after that break. */
     private long staleThroughBatch = -1;
@@ -177,7 +180,8 @@ public final class Book {
      * however long ago. It is 0 if this replica has never seen one.
      */
     public int lastPrice(Side maker) {
-        return last(maker).price();
+        LastPrice last = maker == Side.BUY ? lastBid : lastAsk;
+        return last == null ? 0 : last.price();
     }
 
     /** The desk has sent a child to rest here, which {@link #lastPrice} must not take for another firm's. */
@@ -232,16 +236,19 @@ public final class Book {
 
     void reset(State newState) {
         if (newState == State.AWAITED && !stale()) {
-            staleBids = bids.copy(bids.depth());
-            staleAsks = asks.copy(asks.depth());
+            staleBids = copyOf(bids);
+            staleAsks = copyOf(asks);
             staleSinceMicros = feed.caughtUpMicros();
         } else if (newState != State.AWAITED) {
             staleThroughBatch = newState == State.OPEN && stale() ? feed.batches() : -1;
             seen = true;
             shownTick = 0;
         }
-        lastBid.cleared(bids, feed.batches());
-        lastAsk.cleared(asks, feed.batches());
+        for (Side maker : Side.values()) {
+            if (side(maker).depth() > 0) {
+                last(maker).cleared(side(maker), feed.batches());
+            }
+        }
         state = newState;
         rulesVersion++;
         tellLadders();
@@ -318,7 +325,15 @@ public final class Book {
     }
 
     private LastPrice last(Side maker) {
+        if (lastBid == null || lastAsk == null) {
+            lastBid = new LastPrice(Side.BUY);
+            lastAsk = new LastPrice(Side.SELL);
+        }
         return maker == Side.BUY ? lastBid : lastAsk;
+    }
+
+    private static Ladder copyOf(Ladder side) {
+        return side.depth() == 0 ? NO_LEVELS : side.copy(side.depth());
     }
 
     private void tellLadders() {
