@@ -74,6 +74,7 @@ The longest gap followed the loss of a zone that led two shards.
 Nine routers also missed it at 200 orders and 20,000 updates a second, with 304 ms (seed 9213). They still used 8.7 cores, so little of that is for the traffic. We did not profile it.
 
 Six routers ran again at `bc576656` on 12 cores, with seed 83201 and resting orders that lived 6 s at most. None was refused and the audit was clean. The longest gap was 161 ms in acknowledgements, and 272 in children.
+Nine routers, with seed 83203 on later code, again filled those cores. Their gap was 604 ms, and 70 orders were refused. That audit was clean too.
 
 **The question for separate machines.** On one machine the routers share cores and a disk, and their links have no real delay. So it cannot say whether three routers of eight cores hold `big-night`
 for half an hour, through a zone's loss and a real power cut, nor whether nine carry 2.5 times what three do. `prepare` writes the files for that. It has been tried only on loopback addresses, at 20 orders a second with TLS, and that audit was clean.
