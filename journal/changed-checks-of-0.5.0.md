@@ -332,6 +332,8 @@ A model-run reviewer who wrote none of these judged them by reading, and [tried 
 | A case of `ConnectionRoomTest` removed (062265b3) | It tested a design that the same commit withdrew. Two cases test its successor. |
 | The load's traders (4a86c246) | Kinder, and wholly taken back by c9821b03. |
 | Only the quick compiler for venues and the load on up to eight cores (c00bb883) | The traffic is the same, but routers get more of the CPU. Timings on so few cores cannot be compared across this commit. |
+| `ProbesTest` (e7baa092) | The assertions are the same. **Slightly looser:** only the cases without TLS still show that two probes are enough to move a connection. |
+| `KalshiRunTest` (80cc0c64) | It now fails without its fix, which it did not before. **Looser than needed:** it allows 224 of the limit's 225 reads, which would leave a list no room. |
 
 The reviewer also asked whether any of the known issues' limits was a wrong answer with a fix left to try.
 
