@@ -35,9 +35,21 @@ In each row the router gets the same messages at the same times. It acts as if t
 A router could wait in both histories. In the first row, that serves a crowd [one round trip after another](firm-claims.md), while other firms take the next best prices.
 
 ## What it costs
-These are simulated seeds 9201 to 9203 of the first version, paired with `4c5f2aad`, ± a standard error. They have one router, 20 traders and 20,000 updates a second. Every audit was clean.
+These are simulated seeds 9201 to 9203, and 9216 to 9219 for `price-run`, paired with `4c5f2aad`, ± a standard error. They have one router, 20 traders and 20,000 updates a second. Every audit was clean.
 
-| Scenario | p99, ms | Surplus, % | `fillShare` | `orderFillShare` |
-|---|--:|--:|--:|--:|
-| `desk-peak` | 72 → 78 | -1.1 ± 0.7 | -1.1 ± 0.6 | -0.2 ± 0.2 |
-| `hot-contract` | 78 → 88 | -0.8 ± 0.7 | -0.7 ± 0.4 | -0.5 ± 0.5 |
+| Scenario | Code | p99, ms | Surplus, % | `fillShare` | `orderFillShare` |
+|---|---|--:|--:|--:|--:|
+| `desk-peak`, 72 ms before | The first version, nearly `27c68a57` | 78 | -1.1 ± 0.7 | -1.1 ± 0.6 | -0.2 ± 0.2 |
+| | **`0b954097`** | 72 | -1.0 ± 0.2 | -0.5 ± 0.4 | -0.1 ± 0.3 |
+| | With the rule of `b4346ca4`, reverted | 72 | -0.1 ± 0.4 | -0.1 ± 0.3 | -0.1 ± 0.1 |
+| `hot-contract`, 78 ms before | The first version | 88 | -0.8 ± 0.7 | -0.7 ± 0.4 | -0.5 ± 0.5 |
+| | **`0b954097`** | 88 | -0.7 ± 0.5 | -0.6 ± 0.9 | -0.4 ± 0.4 |
+| | With the rule of `b4346ca4` | 83 | -0.7 ± 0.6 | -0.7 ± 0.1 | 0.0 ± 0.4 |
+| `price-run`, 543 ms before | **`0b954097`** | 556 | -1.6 ± 1.1 | -1.0 ± 0.4 | -0.2 ± 0.4 |
+
+**So the fix seems to cost about 1% of surplus, and 10 ms of `hot-contract`.** The seeds are few, and each scenario's rows share one baseline.
+
+We added up what orders waited for in the two worst runs of the first version. The largest doubt was over a colleague's child that had ended before the feed showed its coming, which stayed in doubt until the feed showed its end.
+`0b954097` ends that doubt once the feed has passed the child's coming.
+
+`b4346ca4` also took a new child to be absent from the feed until its level grew, so that no order waited for the size ahead of it. It failed 5 of 15,000 seeds of `BestSplitTest`, four with a taker that reached the desk's own child, and was reverted. Without it, all 15,000 pass. Making that rule safe is the next thing to try.

@@ -59,23 +59,38 @@ Each row has three seeds, paired with 0.4.0, ± a standard error. *Before* also 
 | `desk-peak` | Before | 71 | +0.2 ± 0.2 | +0.8 ± 0.5 | +0.4 ± 0.1 |
 | | **One trip** | 70 | +0.3 ± 0.1 | +0.9 ± 0.2 | +0.5 ± 0.1 |
 
-Two trips bring both untuned markets' fills within the guard, and cost `hot-contract` 11 ms. That trial came too late to be tested for this release, and is the next thing to try. The trials were not committed.
+Two trips bring both untuned markets' fills within the guard, and cost `hot-contract` 11 ms. Those trials were not committed, and [later ones](#longer-waits) did not confirm the gain.
 
 The real runs of `standing-book` had a p99 of 1,561 ms for 0.4.0, 203 before the fix and 310 after. They are single runs beside other work. The last was slowest in its first five timed seconds, and its acknowledgements were slower too, so they do not show what the fix costs.
+
+## Longer waits
+A second trial of two trips was within the noise. With ten times the sizes, the gap in surplus went from -1.73 ± 0.64% to -0.88 ± 0.52%, and the p99 from 77 to 85 ms. In the crowd, the gap went from -0.41% to -1.36%.
+
+For a third, we rebuilt the market of ten times the sizes from its description: 400 contracts, 300 orders a second for 30 s, levels of 6,850, and orders with a median of 3,000 and a p99 of 120,000. These are seeds 9301 to 9304, paired with 0.4.0, whose p99 was 170 ms.
+
+| Code | p99, ms | Surplus, % | `fillShare` | `orderFillShare` | Children |
+|---|--:|--:|--:|--:|--:|
+| **`0b954097`** | 83 | 0.0 ± 0.8 | -0.4 ± 0.1 | -0.22 ± 0.16 | 2.25 |
+| Two trips (`e2c9703d`) | 87 | -0.6 ± 1.1 | -0.2 ± 0.7 | 0.00 ± 0.15 | 2.30 |
+| A usual order's worth counts up to $100, so large orders wait longer (`867d7229`) | 94 | -0.8 ± 0.4 | +0.8 ± 0.3 | -0.15 ± 0.18 | 2.34 |
+
+Both cost time and won no surplus, so both were reverted. These seeds' means are within the guard and the earlier seeds' were not, so this market is on its edge.
+
+We also gathered refills of up to half of what an order lacks (`7b4cf625`). On 3 seeds of `desk-peak`, children went from 2.05 to 2.05, the p99 from 72 to 72 ms, and surplus by +0.78 ± 0.15%. It was reverted too.
 
 ## Issue 41's targets
 Times are p99s to done in ms. Real figures are from before `450e2265`: medians of [three quiet runs](timings-after-the-redesigns-fixes.md), unless the row says otherwise.
 
 | Target | Now | Designs measured |
 |---|---|---|
-| `desk-peak`: 80 | **Missed:** 84 real, 70 simulated | [Firm claims, queues and shorter waits](firm-claims.md); [reaching past a leg, and fewer doubts](free-reach.md) |
+| `desk-peak`: 80 | On the edge: 79, 80 and 85 real at `4c5f2aad`; 72 simulated at `0b954097` | [Firm claims, queues and shorter waits](firm-claims.md); [reaching past a leg](free-reach.md); [two ways to doubt less](size-in-doubt.md#what-it-costs) (`0b954097`, `b4346ca4`) |
 | Its p99.9: under 500 | Met: 372 real | [Several rules for refills](waiting-for-refills.md) |
-| Its children: 2.1 | **Missed:** 2.15 real, 2.05 simulated | Firm claims; [gathering pieces of a tenth, and of a fifth](waiting-for-refills.md#small-pieces) |
+| Its children: 2.1 | **Missed:** 2.15 real; 2.05 simulated at `0b954097` | Firm claims; [gathering pieces of a tenth, of a fifth](waiting-for-refills.md#small-pieces), and [of a half](#longer-waits) (`7b4cf625`) |
 | `failover`: 95 | **Missed:** 211 in one crowded real run, 71 simulated | Only the general ones. It is [traced](warm-up.md#where-failovers-tail-is), and has had no design of its own. |
-| `hot-contract`: 100 | **Missed:** 106 and 115 in crowded real runs, 85 simulated | [The queue alone](crowds.md); firm claims alone; both |
+| `hot-contract`: 100 | On the edge: 94 and 101 real at `674533ba`. The simulated figure has since risen from 78 to 88. | [The queue alone](crowds.md); firm claims alone; both; `0b954097` and `b4346ca4` |
 | `standing-book`: 130 | **Missed:** 176 real, 87 simulated | [Keeping a crowd aside](standing-book.md#making-the-work-follow-the-change); [a rising price, one venue, and fewer plans](standing-crowds.md). The thread is [still full](standing-crowds.md#traced-again). |
 | `big-night`: 100, with none refused | **Missed:** 1,569 real with 3 refused in three runs, 90 simulated | The queue with firm claims; [two ways to spare plans](crowds.md#what-a-rush-costs), and [cheaper plans](crowds.md#cheaper-plans), in simulation only. The real tail is [a queue for the leader's thread](crowds.md#the-first-rush-traced), and `4c5f2aad` refused thousands in two profiled runs of three. |
 | Its `fillShare`: 0.3.0's | Not compared | |
-| `price-run`: 450 | **Missed:** 500 simulated | [Four](running-prices.md), of which two reach 406 by changing a promise |
-| `sick-venue`, paying for speed: 300 | Met in simulation: 250 | [Two](paying-for-speed.md) |
-| The price is kept, on simulated pairs | Met, **except for `big-night`'s surplus** | Those above |
+| `price-run`: 450 | **Missed:** 556 simulated at `0b954097`, with `orderFillShare` 0.945 and 2.3 ± 1.5% less surplus than 0.4.0 | [Four](running-prices.md), of which two reach 406 by changing a promise |
+| `sick-venue`, paying for speed: 300 | **Missed:** 178, 321 and 430 simulated at `0b954097`. One real run on an overloaded machine had 1,585. | [Two](paying-for-speed.md) |
+| The price is kept, on simulated pairs | Met on three seeds each at `0b954097`: surplus +0.9 ± 0.3% on `desk-peak` and +0.2 ± 0.6% on `hot-contract`, with more fills. **Missed** on `big-night`, the crowd and the three contracts, which were not run again. | Those above, `e2c9703d` and `867d7229` |
