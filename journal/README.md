@@ -158,6 +158,7 @@ A file describes the code as it was when it was written. [The manual](../README.
 - [Upgrades to 0.5.0 on real processes](upgrades-to-0.5.0.md)
 - [The outside check of 0.5.0](outside-check-of-0.5.0.md)
 - [The promise check of 0.5.0](promise-check-of-0.5.0.md)
+- [Fresh seeds during the last fixes of 0.5.0](fresh-seeds-for-0.5.0.md)
 - [The checks of 0.4.0](checks-of-0.4.0.md)
 - [Checking the promises from outside](fault-checks.md)
 - [Following the manual as a newcomer](following-the-manual.md)
