@@ -84,6 +84,41 @@ class LeaseTest {
         assertThat(refusalOfSubmit("held up too")).isEqualTo(RefusalCode.NO_LEASE);
     }
 
+    /** An API thread with long turns knows only that what it reads has come since the turn before. Its leader runs well. */
+    @ParameterizedTest
+    @ValueSource(ints = {1_000, 4_000})
+    void aBusyRoutersVaguelyDatedRenewalsKeepALiveBotsOrdersAndNotADeadOnes(int turnMillis) {
+        Lease lease = new Lease(LEASE.id(), 10_000);
+        quote();
+        renewOnNextRouter(lease);
+
+        for (int passed = 0; passed < 3 * lease.ttlMillis(); passed += turnMillis) {
+            CompletableFuture<?> answer = renewAfterLongTurn(lease, turnMillis);
+            assertThat(routers.order("quote").stop()).isNull();
+            assertThat(routers.refused(answer).code()).isEqualTo(RefusalCode.HELD_UP);
+        }
+        routers.runFor(lease.ttlMillis() - turnMillis - 100);
+        assertThat(routers.liveAtVenue()).isOne();
+
+        routers.runFor(600);
+        assertThat(routers.liveAtVenue()).isZero();
+    }
+
+    @Test
+    void aVaguelyDatedRenewalNeitherBeginsALeaseNorChangesItsLength() {
+        Lease longer = new Lease(LEASE.id(), 60_000);
+        renewOnNextRouter(new Lease(new Lease.Id("ann", "keeps-the-clock-running"), 60_000));
+        quote();
+        renew();
+
+        assertThat(routers.refused(renewAfterLongTurn(longer, 800)).code()).isEqualTo(RefusalCode.HELD_UP);
+        routers.runFor(TTL_MILLIS);
+        assertThat(routers.liveAtVenue()).isZero();
+
+        assertThat(routers.refused(renewAfterLongTurn(longer, 800)).code()).isEqualTo(RefusalCode.HELD_UP);
+        assertThat(refusalOfSubmit("late")).isEqualTo(RefusalCode.NO_LEASE);
+    }
+
     @Test
     void anOrderNeedsALiveLeaseAndALapsedOneRevivesNothing() {
         assertThat(refusalOfSubmit("early")).isEqualTo(RefusalCode.NO_LEASE);
@@ -283,6 +318,14 @@ class LeaseTest {
         CompletableFuture<?> unused = routers.nodes
                 .get(renewals++ % routers.nodes.size())
                 .send(front -> front.renewLease(lease, front.now()));
+    }
+
+    private CompletableFuture<?> renewAfterLongTurn(Lease lease, int turnMillis) {
+        long began = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        routers.runFor(turnMillis);
+        long ended = routers.ask(front -> CompletableFuture.completedFuture(front.clockMicros()));
+        Timing vague = Timing.arrived(began, ended, 1, ++renewals).ageless();
+        return routers.send(front -> front.renewLease(lease, vague));
     }
 
     private void stallAll(int millis) {

@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * A leader's watch over its shard's leases. The log holds only that a lease began, changed its length or lapsed. Renewals
@@ -112,13 +113,17 @@ public final class LeaseKeeper {
 
     /** The key may have been revoked on a shard that is down, so it can neither begin a lease nor change its length. */
     private void prolong(Caller caller, Lease.Id id) {
+        extendIfLive(id, lease -> timer(lease, context.lastWord(caller)));
+        caller.tell(new Notice.Saved(caller.id()));
+    }
+
+    private void extendIfLive(Lease.Id id, Function<Lease, Timer> restart) {
         Lease lease = leases().get(id);
         Renewal last = renewals.get(id);
         if (lease != null && last != null && last.timer.dueNs > served.nowNs()) {
-            Timer timer = timer(lease, context.lastWord(caller));
+            Timer timer = restart.apply(lease);
             renewals.put(id, new Renewal(timer.dueNs >= last.timer.dueNs ? timer : last.timer, last.date));
         }
-        caller.tell(new Notice.Saved(caller.id()));
     }
 
     private void requireRate(String trader) {
@@ -161,19 +166,25 @@ public final class LeaseKeeper {
         term.leader.propose(new CancelCommand.LapseLease(id));
     }
 
-    /** A renewal counts from when it was sent, since its bot may have died while it was held up. */
+    /**
+     * A renewal counts from when it was sent, since its bot may have died while it was held up. If that time is in doubt, it is
+     * refused. A live lease still runs from the earliest that it can be, because a busy router can date no renewal better.
+     */
     private Timer timer(Lease lease, LastWord lastWord) {
         long nowMicros = lastWord.nowMicros() - LastWord.TOLERANCE_MICROS;
-        long earliestNs = served.before((nowMicros - lastWord.timing().wantedAtMicros()) * 1_000);
-        long ageNs = (nowMicros - lastWord.date().latestMicros()) * 1_000;
-        long latestNs = served.before(ageNs);
-        long lengthNs = lease.ttlMillis() * Time.MILLIS;
-        long dueNs = latestNs + lengthNs;
-        if (dueNs <= served.nowNs() || latestNs - earliestNs > DOUBT_MAX_NS) {
+        long ageMaxNs = (nowMicros - lastWord.timing().wantedAtMicros()) * 1_000;
+        Timer latest = timerOfAge(lease, (nowMicros - lastWord.date().latestMicros()) * 1_000);
+        if (latest.dueNs <= served.nowNs() || latest.dueNs - timerOfAge(lease, ageMaxNs).dueNs > DOUBT_MAX_NS) {
+            extendIfLive(lease.id(), live -> timerOfAge(live, ageMaxNs));
             throw new Refusal(
                     RefusalCode.HELD_UP, "the renewal was held up, and may be too old to count; send another");
         }
-        return new Timer(term.nowNs() - ageNs, lengthNs, dueNs);
+        return latest;
+    }
+
+    private Timer timerOfAge(Lease lease, long ageNs) {
+        long lengthNs = lease.ttlMillis() * Time.MILLIS;
+        return new Timer(term.nowNs() - ageNs, lengthNs, served.before(ageNs) + lengthNs);
     }
 
     private Leases leases() {
