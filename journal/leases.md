@@ -98,6 +98,33 @@ In one run of the same story, seed and number of cores, both leases held, and al
 An engine that fell silent behind 14,000 cancels kept a lease of 10 s for 14.5 s. Held messages renewed it a second time when they were handled, and now do so only on arrival. That was not the main cause, since the next run on two crowded cores took 14.4 s.
 Bytes past the bound wait in the socket, where nothing dates them, so they count from when they are read.
 
+## Renewals that a busy router cannot date
+
+In `full-session` 960120, on two crowded cores, two live engines still lost leases of 10 s. The first guess was that they had been logged out, found every port shut, and could not be heard.
+The records say otherwise. Times are in seconds past 07:43.
+
+| Engine | Logged out | Connected again | Sign that its new router heard it | Lease lapsed |
+|---|--:|--:|---|--:|
+| `full2` | 56.5 | 59.1 | Its cancels are in the audit trail from 60.7. | 62.6 |
+| `full0` | 56.4 | 59.1 | It hangs up after 6 s without a message, and stayed until 78.4. | 66.3 |
+
+So both were heard in time, and neither Logon counted. An API thread with long turns knows only that a message came since some earlier turn (`ReadClock`).
+A leader refused any renewal whose date was in doubt by over 500 ms, and kept nothing of it. A repeat has the same date, so a busy thread could go on reading heartbeats and renew nothing.
+
+| Option | Verdict |
+|---|---|
+| Keep the ports open | Not built. They cost each engine under 3 s of its 10. |
+| Count such a renewal from its latest date | Not built. A dead bot would keep its orders for as long as the doubt. |
+| Accept it, from its earliest date | Not built. The bot would be promised a whole lease that it may not have. |
+| Refuse it, but let a live lease run from its earliest date | Chosen. The bot lived then or later, so a dead one gains nothing. |
+
+`LeaseTest.aBusyRoutersVaguelyDatedRenewals...` lost its order before the change, and keeps it now.
+The story then ran once more, with the same seed on two cores, and a log line added for each such refusal. All three live engines kept their leases, although every port was shut together again.
+Shard 0's leader refused 118 of their renewals, which may have been up to 3.5 s old. The silent engines' leases lasted 14.2 and 18.7 s, so P234 still broke for them.
+The story had also held once before this change, so that run shows the refusals better than it shows the cure. The first run logged no refusals, and its cause is inferred.
+
+**A lease must still outlast the doubt and the wait for the next read together.** One of 3 s could have lapsed in that run.
+
 ## While no Logon can succeed
 
 With shard 0 down, every router shut its FIX port. An engine whose router had died could not be heard, so its lease lapsed on the shards that worked.

@@ -158,7 +158,7 @@ The checks of P211, P212, P225, P232 and P236 have not been seen to fail.
 | `full-session` | 960120 | `298cbab2` | 2 | **P234 broke:** two of three live engines lost their leases, and the silent ones' lasted 14.4 and 17.0 s. |
 
 **Waiting cancels cost live engines their leases.** Each resent cancel for a shard with no leader was repeated by itself every 250 ms. Tens of thousands of them kept an API thread that was short of CPU from its sockets for up to 13 s. Since `6b34d0d4` they take turns.
-That did not end it. In 960120, each engine that lost its lease was on a router that was taking in another's burst of 14,000 or 40,000 messages. In the same seconds, all routers logged their engines out for the lost shard, and shut their FIX ports for 3 s together. We did not trace which of the two did more.
+That did not end it. In 960120, each engine that lost its lease was on a router that was taking in another's burst of 14,000 or 40,000 messages. In the same seconds, all routers logged their engines out for the lost shard, and shut their FIX ports for 3 s together. The routers did hear those engines, but [the leader threw their renewals away](leases.md#renewals-that-a-busy-router-cannot-date).
 
 **A silent engine's backlog renewed its lease** as it was handled. `2ad2b9ae` mends that for messages that the router has read. Those still in the socket are [a known limit](../docs/known-issues.md), and this plan showed no gain.
 
