@@ -1,7 +1,7 @@
 # The outside check of 0.5.0
 
 [Three and Ten](fault-checks.md#the-repeat-for-030) were each played once, by their timetables, on the candidate for the release. Every promise held.
-They were not played again after the later fixes. A model-run tester who wrote none of the candidate made these runs.
+They were [played again](#the-repeat-after-the-last-fixes) after the later fixes. A model-run tester who wrote none of the candidate made these runs.
 
 ## Method
 
@@ -51,3 +51,20 @@ Since `9daeaa90` it sends a BusinessMessageReject with reason 4, which `BotSessi
 **The console held** (`9daeaa90`). Chromium, signed in at shard 0's leader, booked two adjustments, undid one, and sold 150 reduce-only against a position of 100. It then closed the contract, resolved it, withdrew the result and retired it.
 That router was killed during every step. In one pass the request had been saved and its answer was withheld. In the other the router was paused before the click.
 Each step took effect once, with no second click, and the sale filled 100. After each of the operator's steps, HTTP and FIX agreed on the contract's state.
+
+## The repeat after the last fixes
+
+Another model-run tester, who wrote none of the product, rebuilt the script from [the method above](#method). The runs had 12 cores, while the machine's other 20 were heavily overloaded.
+
+| Run | Commit | Seed | The client's orders: sent, entered | The load's: sent, refused | The 50 promises | Both audits |
+|---|---|--:|--:|--:|---|---|
+| A trial of the script | `22cc0b5b` | 1 | None | None | The script misread `/v1/ready`, and stopped. | |
+| A trial with a short timetable | `bc576656` | 2 | 3,415, 2,238 | 63,982, 9,560 | All held | Clean when judged again |
+| Three | `5929def2` | 961003 | 8,583, 6,051 | 170,684, 19,191 | All held | Clean |
+| Ten | `5929def2` | 961004 | 10,312, 7,541 | 200,006, 19,234 | All held | Clean |
+
+The second trial's audits first found 1,598 orphans, because the script had left the outside client's children in the records. In Ten, all ten faults hit the leader.
+Neither run had `60e5d963`, which later changed how a leader counts a lease's renewals.
+
+**The recovery from a power cut of all is still slow.** The longest gaps in acknowledgements were 25.4 s in Three and 26.6 s in Ten, and both runs refused more orders than those above.
+The load never learned the outcome of 3,083 submits in Three and 587 in Ten. The audits found no child of any of those. We do not know whether the code or the busier machine made the difference.
