@@ -66,7 +66,8 @@ A follower then held 690 MB in 20 million objects, of which a collection must mo
 - Each of 597,000 books was 13 objects even with no price. Its two stale ladders and two `LastPrice` are now made at first use, which saves 4.8 million objects and 123 MB.
 - A router has each contract twice, in its ledger and in its own copy of the desk, and a leader three times. Each copy has an empty map of terms, and its own strings.
 
-Six uploads before the books shrank gave 50, 51, 58, 128, 98 and 54 ms, and idle 5. Six afterwards shared their cores with other work, and gave 76 to 192 ms, and idle 30. So no gain in time has been shown.
+Six uploads before the books shrank gave 50, 51, 58, 128, 98 and 54 ms, and idle 5. Six afterwards shared their cores with other work, and gave 76 to 192 ms, and idle 30.
+Six more gave 54, 48, 54, 110, 88 and 52 ms, and idle 12. So no gain in time has been shown.
 
 **A year.** With 3,000 contracts listed and resolved each day, retired after 7 days and forgotten after 14, one desk and its books held 94 MB after 30 days and 96 MB after 365. The difference is history, which is bounded.
 This was the core alone. `DailyListingsTest` plays the same year on three whole routers, in virtual time, with a position in each contract and edits of 100 rows. It took 26 minutes on a shared core.
