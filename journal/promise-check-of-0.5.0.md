@@ -3,6 +3,7 @@
 A model-run checker, who wrote none of the product, listed what the brief and the manual promise. It recorded what clients sent and got while routers failed under load, and checked that record against each promise and the venues' own records.
 
 It found no lost order, overfill, repeated child or wrong figure. Three promises about time broke on saturated cores: leases lapsed late, a few children filled just after their expiry, and a flood's refusals outlasted it.
+The check was [repeated after the last fixes](#the-repeat-after-the-last-fixes).
 
 ## The promises
 
@@ -163,3 +164,43 @@ That did not end it. In 960120, each engine that lost its lease was on a router 
 **A silent engine's backlog renewed its lease** as it was handled. `2ad2b9ae` mends that for messages that the router has read. Those still in the socket are [a known limit](../docs/known-issues.md), and this plan showed no gain.
 
 P234 had an error of its own in 960104 and 960115. It expected a cancel to take effect after BusinessMessageReject reason 4, and now requires that it does not.
+
+### The final runs
+
+No run lost an order, overfilled one, repeated a child, broke a limit or showed a wrong figure. Each was made once. `dcaa0870` differs from `5929def2` only in how a leader counts renewals.
+
+| Plan | Seed | Commit | Cores | Orders | Faults | Broke |
+|---|--:|---|--:|--:|--:|---|
+| `waiver` | 961001 | `5929def2` | 2 | 0 | 0 | It stopped in its set-up, when a call to a venue's control port failed. That call now waits 20 s too. |
+| `overflow` | 961002 | `5929def2` | 2 | 270,006 | 3 | |
+| `waiver-shards` | 961005 | `5929def2` | 2 | 206 | 3 | |
+| `crashes` | 961011 | `5929def2` | 4 | 13,701 | 12 | |
+| `disks` | 961012 | `5929def2` | 4 | 14,456 | 7 | P71 and P226, the checker's errors |
+| `network` | 961021 | `5929def2` | 4 | 14,328 | 14 | |
+| `tangle` | 961022 | `5929def2` | 4 | 18,654 | 25 | P58, the checker's error |
+| `zones` | 961031 | `5929def2` | 4 | 18,276 | 17 | |
+| `full-session` | 961032 | `5929def2` | 4 | 20 | 1 | |
+| `restore` | 961013 | `dcaa0870` | 4 | 3,347 | 3 | |
+| `venues` | 961014 | `dcaa0870` | 4 | 12,612 | 8 | P19 |
+| `scarce` | 961023 | `dcaa0870` | 4 | 5,322 | 4 | |
+| `churn` | 961024 | `dcaa0870` | 4 | 7,917 | 11 | P56, the checker's error |
+| `flood` | 961033 | `dcaa0870` | 4 | 20,495 | 1 | P81 |
+| `storm` | 961034 | `dcaa0870` | 4 | 9,149 | 9 | P30 |
+| `full-session` | 961041 | `dcaa0870` | 2 | 20 | 1 | P234 |
+| `crashes`, at a fifth of the load | 961042 | `dcaa0870` | 2 | | | PENDING |
+
+The true breaks were all about time:
+
+- **P19.** On a cold start with no fault, one child filled 0.4 s late at a venue with no expiries.
+- **P30.** A cancel whose connection had closed showed no effect after 2 s, on a cold start. The audit trail shows that it was then carried out, so it was late and not dropped.
+- **P81.** A flood's refusals lasted 42 s after its end, as before. On eight cores, in the rehearsal, they did not.
+- **P234.** The silent engines kept leases of 10 s for 16.9 and 17.8 s. On four cores they took 10.3 and 10.0 s. The live engines kept their leases in both.
+
+We traced the checker's errors by hand, and did not change it for them:
+
+- **P71 and P226.** While one router was killed, a second found the damage that the plan had done to its archive, and halted. So there was no majority, and its trail stated the gap. The checker knew only of its own kills.
+- **P58.** A fill broke a replacement's limit, but kept that of the next one, which was in force. The engine had written the later one first, and replayed the earlier one.
+- **P56.** A resent order's status came under the ClOrdID of an amendment that had just taken effect. The engine waited for the first ClOrdID.
+
+The excuses were those above. With too few sessions, one excused child filled 26 s after its expiry.
+The plans `terms`, `sick-disks`, `desk-day`, `two-of-five`, `pull`, `guards` and `snapshot` were not repeated, nor any that [went untested](#what-went-untested) before.
