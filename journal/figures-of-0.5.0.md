@@ -1,8 +1,55 @@
 # Figures of 0.5.0
 
-These are all 40 timed runs behind [Performance](../docs/performance.md), which compares them with the targets. Only `hot-contract` met its p99 target, in one run of two.
+These are the timed runs behind [Performance](../docs/performance.md), newest first. [Method](#method) gives the command and the machine.
+
+## The final code
+
+Each turn played `desk-peak` for 30 s on cores 0-15 and then `order-path` on 0-11, beside `standing-book` on 16-31. `big-night` then ran alone. The third pair left out `order-path`, by a limit on time that was set beforehand. No time was left for `9e24f49`.
+The machine waited for its host for 36, 6 and 1,317 s in 0.4.0's turns, and for 13, 20 and 2,690 s in those of `5929def2`. `60e5d963` came later.
+
+| Scenario | Code | Seed | p50 to done | p99 | p99.9 | p50 to a venue | Refused | `fillShare` | `surplusCents` | Children | CPU | Audit |
+|---|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| `desk-peak` | 0.4.0 | 670101 | 21.7 | 131 | 387 | 2.8 | 0 | 0.906 | 2.493 | 2.46 | 5,364 | Clean |
+|  | `5929def2` | 670101 | 20.9 | 84 | 469 | 2.2 | 0 | 0.929 | 2.471 | 2.17 | 5,441 | Clean |
+|  | 0.4.0 | 670102 | 20.8 | 123 | 294 | 2.5 | 0 | 0.913 | 2.400 | 2.47 | 5,223 | Clean |
+|  | `5929def2` | 670102 | 20.7 | 84 | 392 | 2.3 | 0 | 0.932 | 2.428 | 2.15 | 5,459 | Clean |
+|  | 0.4.0 | 670103 | 21.2 | 123 | 318 | 2.6 | 0 | 0.928 | 2.429 | 2.52 | 5,390 | Clean |
+|  | `5929def2` | 670103 | 185.6 | 51,398 | 52,092 | 67.9 | 5,405 | 0.885 | 2.370 | 2.14 | 5,463 | Clean |
+| `standing-book` | 0.4.0 | 670101 | 130.7 | 56,752 | 57,956 | 53.3 | 3,086 | 0.854 | 2.379 | 2.42 | 6,705 | 1 `late-final` |
+|  | `5929def2` | 670101 | 32.1 | 171 | 787 | 5.4 | 0 | 0.904 | 2.424 | 2.20 | 6,822 | Clean |
+|  | 0.4.0 | 670102 | 141.7 | 3,025 | 4,809 | 60.6 | 7 | 0.883 | 2.334 | 2.31 | 6,132 | Clean |
+|  | `5929def2` | 670102 | 37.4 | 344 | 952 | 7.6 | 0 | 0.887 | 2.280 | 2.11 | 6,796 | Clean |
+|  | 0.4.0 | 670103 | 45.1 | 1,572 | 2,734 | 9.8 | 0 | 0.900 | 2.336 | 2.44 | 6,256 | Clean |
+|  | `5929def2` | 670103 | 314.6 | 59,402 | 59,878 | 130.6 | 18,587 | 0.693 | 1.843 | 2.15 | 8,006 | Clean |
+| `big-night` | 0.4.0 | 670101 | 36.8 | 49,224 | 49,586 | 6.1 | 9,478 | 0.843 | 2.440 | 1.51 | 3,340 | Clean |
+|  | `5929def2` | 670101 | 25.6 | 1,887 | 3,668 | 4.3 | 2 | 0.912 | 2.490 | 1.34 | 2,490 | Clean |
+|  | 0.4.0 | 670102 | 36.8 | 47,996 | 48,322 | 5.3 | 9,393 | 0.850 | 2.499 | 1.53 | 3,204 | Clean |
+|  | `5929def2` | 670102 | 24.8 | 993 | 1,858 | 4.2 | 3 | 0.947 | 2.633 | 1.34 | 2,444 | Clean |
+|  | 0.4.0 | 670103 | 509.6 | 47,840 | 48,211 | 134.0 | 29,152 | 0.701 | 2.211 | 1.47 | 2,861 | Clean |
+|  | `5929def2` | 670103 | 48.7 | 47,498 | 48,237 | 12.3 | 10,159 | 0.876 | 2.512 | 1.35 | 2,869 | Clean |
+| `order-path` | 0.4.0 | 670101 | 9.9 | 35 | 53 | 4.5 | 0 | 0.902 | 2.488 | 1.49 | 732 | Clean |
+|  | `5929def2` | 670101 | 22.0 | 192 | 1,078 | 10.1 | 0 | 0.951 | 2.560 | 1.64 | 758 | Clean |
+|  | 0.4.0 | 670102 | 13.9 | 71 | 115 | 6.4 | 0 | 0.898 | 2.447 | 1.52 | 781 | Clean |
+|  | `5929def2` | 670102 | 25.3 | 138 | 535 | 11.6 | 0 | 0.944 | 2.515 | 1.67 | 800 | Clean |
+
+Each `big-night` had one election, for its kill. **The second `order-path` of `5929def2` had one with no fault,** which was not traced.
+
+## `4c5f2aad`
+
+These ran one at a time on a quiet host, with seeds 660101 to 660103 and the lengths above. Two of 0.4.0's audits of `standing-book` found one `late-final` each, and the rest were clean.
+
+| Scenario | Code | p50 to done | p99 | p99.9 | Refused | `fillShare` | `surplusCents` | Children |
+|---|---|--:|--:|--:|--:|--:|--:|--:|
+| `desk-peak` | 0.4.0 | 20.1; 19.4; 19.6 | 119.5; 113.1; 118.1 | 311; 285; 371 | 0; 0; 0 | 0.926; 0.943; 0.930 | 2.454; 2.496; 2.394 | 2.38; 2.40; 2.52 |
+| `desk-peak` | `4c5f2aad` | 20.1; 19.2; 18.4 | 84.9; 80.2; 79.4 | 492; 339; 515 | 0; 0; 0 | 0.933; 0.943; 0.941 | 2.425; 2.491; 2.439 | 2.19; 2.09; 2.14 |
+| `standing-book` | 0.4.0 | 191; 188; 67 | 7,109; 57,436; 1,630 | 13,212; 58,231; 2,815 | 17; 6,338; 0 | 0.887; 0.789; 0.897 | 2.469; 2.111; 2.313 | 2.28; 2.27; 2.47 |
+| `standing-book` | `4c5f2aad` | 39.9; 28.1; 29.6 | 217; 181; 156 | 609; 453; 510 | 0; 0; 0 | 0.896; 0.904; 0.918 | 2.304; 2.332; 2.325 | 2.10; 2.10; 2.13 |
+| `big-night` | 0.4.0 | 33.6; 33.1; 41.2 | 47,900; 47,735; 50,188 | 48,280; 48,089; 50,540 | 8,432; 12,303; 11,154 | 0.834; 0.828; 0.832 | 2.347; 2.378; 2.414 | 1.53; 1.57; 1.66 |
+| `big-night` | `4c5f2aad` | 26.5; 24.6; 25.5 | 2,355; 2,234; 1,382 | 4,482; 3,958; 3,319 | 3; 5; 1 | 0.932; 0.915; 0.923 | 2.577; 2.493; 2.415 | 1.32; 1.36; 1.36 |
 
 ## Method
+
+The rest of this entry is about 40 earlier runs, of `674533ba` and `1246236c` and their pairs.
 
 Each row is one `./crossvenue run scenarios/NAME.yaml --set durationSec=N --seed S --out D` on real processes, on a virtual machine with 32 AMD EPYC cores and OpenJDK 17.0.15. The older version went first in each pair.
 Each commit ran its own load, venues and audit. N was 45 for `failover`, 42 for `big-night`, 30 for `hot-contract` and `order-path`, and otherwise 40. No event was moved or left out.

@@ -100,4 +100,4 @@ Corrected versions stay out of the sums, because what one adds depends on whethe
 | Contract | 0.62 and 0.64 s | 0.47 and 0.57 s |
 
 **The price** is 8.6 µs of CPU and 19 KB of garbage for each order on each replica, beside the 6.7 µs of storing it. So a shard sums under 5,000 orders a second, and a busier one catches up later.
-Its effect on a cluster's top rate has not been measured.
+It [lowered a cluster's top rate](cold-on-few-cores.md#the-archives-writers), and was then made cheaper and slower.
