@@ -187,7 +187,7 @@ No run lost an order, overfilled one, repeated a child, broke a limit or showed 
 | `flood` | 961033 | `dcaa0870` | 4 | 20,495 | 1 | P81 |
 | `storm` | 961034 | `dcaa0870` | 4 | 9,149 | 9 | P30 |
 | `full-session` | 961041 | `dcaa0870` | 2 | 20 | 1 | P234 |
-| `crashes`, at a fifth of the load | 961042 | `dcaa0870` | 2 | | | PENDING |
+| `crashes`, at a fifth of the load | 961042 | `dcaa0870` | 2 | 7,650 | 12 | |
 
 The true breaks were all about time:
 
