@@ -368,3 +368,11 @@ These 35 did not run, for lack of time: A11 to A19, C13 to C17, D7 to D12, F5 to
 
 H1 was started twice. The first time, `up` exited before the case began, because a router's FIX port, 11336, was in use. `Ports.take` tries a port and releases it, so another program can take it before the router listens.
 The kernel still showed a closed connection to that port, though the router had never listened there. The program was not identified. A browser test's chromedriver is the likeliest, since one was listening on another low port a minute later. A local cluster now starts again on other ports when that happens (`TakenPortTest`). A router that is restarted later keeps its ports, and can still lose one.
+
+## All the staged cases
+All 17 cases of H to L passed at b4ae77c6. All 159 then ran once at 5929def2, four at a time, on a machine with four or five times as much work as cores. They used the changed copies, except that of the mass cancel. **157 passed,** and neither failure was run again.
+
+- `mass_cancel_starves_no_new_order`, in its original form, saw 3.1 s with no acknowledgement, against a bound of 1 s.
+- `random_books_get_the_best_split` failed on the cluster's first order, which filled 2 of 40 in its 100 ms. It has failed on that order under load before, also on 0.4.0.
+
+`mvn verify` on two cores was started three times. Two failed on a main whose `StandingStateTest` was broken until 3a01bb31. The third was stopped in the lab module, with no failure so far, to free its cores.

@@ -41,3 +41,20 @@ The audit did not excuse that. The feeds had slowed down after refusals, so birc
 ## Scenarios
 
 On `3ad7a5d1`, seeds 72100001 to 72100010 all passed the audit in each of `sick-venue`, `price-run`, `price-run` with `orders.workForMs=400`, `busy-shard` and `standing-disconnect`.
+
+## The last campaign
+
+Seeds 73000001 to 73010000 ran on `5929def2`, which lacks only the lease fix `60e5d963`, and 9,994 passed. None of the failures is traced, so each may be the router's fault or the audit's.
+
+| Seed | First violation |
+|---|---|
+| 73000333 | fill-after-expiry (1): HVF80018QTG1N8GPX37BY2SL-2 at birch filled 5760 ms after its order's end |
+| 73003806 | late-final (1): G5FE0018QTG1NA4IV16V8MN5: cancelled with 1050 at t=1893456019718519, 11900 ms after it was due to end |
+| 73004725 | price-passed-over (3): H57E0018QTG1NVPKBM4EBV9Z filled 396 of 396 by t=1893456007796777, and passed over some of 278.15 at 0.32 on fir |
+| 73006451 | fill-after-expiry (2): Q1BY0018QTG2VV9F9CJKGJO4-16 at fir filled 46 ms after its order's end, which its venue could have prevented |
+| 73006614 | not-recovered (1): the operator could not turn a kill switch off |
+| 73008279 | not-recovered (1): the operator could not turn a kill switch off |
+
+In 73000333 the child was held up for 6.9 s on its way to the venue, which had answered a cancel with "unknown order".
+
+A first start, as ten JVMs at low priority on a full machine, was stopped after 138 seeds, all of which passed. One JVM with ten threads was far quicker there.
