@@ -3,6 +3,7 @@ package io.crossvenue.core.desk;
 import io.crossvenue.core.money.FeeParts;
 import io.crossvenue.core.money.FeeRates;
 import io.crossvenue.core.money.FeeSchedule;
+import io.crossvenue.core.money.Sizes;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -52,6 +53,11 @@ public record ListingRules(
                 fee == null ? expectedFee : fee,
                 fee == null ? possibleFees : plus(possibleFees, fee),
                 fee == null ? takingFees : plus(takingFees, fee));
+    }
+
+    /** The most of this size that the listing can trade. */
+    public long tradable(long size) {
+        return Sizes.roundDown(size, sizeStep);
     }
 
     public ListingRules withTick(int newTick) {

@@ -71,8 +71,7 @@ public record Offer(Book book, ListingRules rules, List<Level> levels) {
             if (side.cost(childPrice) > side.cost(reach)) {
                 break;
             }
-            long size =
-                    Sizes.roundDown(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))), rules.sizeStep());
+            long size = rules.tradable(Math.min(wanted - total, free.of(yesPrice, ladder.size(rank))));
             if (size <= 0) {
                 continue;
             }

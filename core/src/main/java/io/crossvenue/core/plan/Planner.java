@@ -217,7 +217,7 @@ public final class Planner {
     }
 
     private static long partOf(Offer offer, Level level, long left) {
-        return Sizes.roundDown(Math.min(left, level.size()), offer.rules().sizeStep());
+        return offer.rules().tradable(Math.min(left, level.size()));
     }
 
     private static Level withSize(Level level, long size) {

@@ -4,7 +4,6 @@ import io.crossvenue.core.desk.ListingRules;
 import io.crossvenue.core.desk.WorstFill;
 import io.crossvenue.core.market.Book;
 import io.crossvenue.core.money.Dollars;
-import io.crossvenue.core.money.Sizes;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
@@ -73,7 +72,7 @@ public final class TakingLimits {
                 row = new short[stepsNeeded(Long.MAX_VALUE)];
                 cells[price / rules.tick()] = row;
             }
-            int steps = stepsNeeded(Sizes.roundDown(size, rules.sizeStep()));
+            int steps = stepsNeeded(rules.tradable(size));
             short cell = row[steps - 1];
             if (cell == UNKNOWN) {
                 int limit = search(book, price, steps * rules.sizeStep());

@@ -266,9 +266,53 @@ class ClosingTest {
                 .isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "IOC, 1050, 4000",
+        "GTC, 1050, 4000",
+        "GTC, 1050, 2000",
+        "IOC, 50, 4000",
+        "GTC, 50, 4000",
+        "GTC, 50, 2000"
+    })
+    void aCloseLeavesTheFractionThatItsListingCannotTrade(TimeInForce timeInForce, long heldOnA, int bid) {
+        holdExactly("first", "A", heldOnA);
+        hold("second", "B", 100);
+        shard.a.shows(true, bid, 500);
+        shard.b.shows(true, bid, 500);
+
+        long order = shard.submit(sell(111, 3_000, timeInForce, true));
+        if (bid < 3_000) {
+            shard.b.reports(ChildState.WORKING, 0);
+            shard.waitMillis(300);
+        }
+        if (heldOnA > Sizes.ONE) {
+            shard.a.reports(ChildState.FILLED, 10, new Execution("e1", 4_000, 10_00, 0));
+        }
+        shard.b.reports(ChildState.FILLED, 100, new Execution("e2", 4_000, 100_00, 0));
+
+        assertThat(shard.order(order).stop()).isEqualTo(Stop.NOTHING_TO_CLOSE);
+        assertThat(shard.ledger.positions().of("T", "C").size()).isEqualTo(50);
+    }
+
+    @Test
+    void anOrderBesideAStuckCloseLeavesTheFractionThatTheCloseLeft() {
+        holdExactly("fraction", "A", 50);
+        restingCloseOf60();
+        long order = shard.submit(onlyOnA(sell(10, 3_000, TimeInForce.GTC, false)));
+
+        shard.waitMillis(1_500);
+
+        assertThat(shard.order(order).children()).isEmpty();
+        assertThat(shard.order(order).stop()).isNull();
+    }
+
     private void hold(String id, String venue, long contracts) {
-        shard.change(new DeskChange.Adjust(
-                List.of(new Adjustment(id, "T", "C", venue, Sizes.of(contracts), 5_000, 0, "", "ops", 0))));
+        holdExactly(id, venue, Sizes.of(contracts));
+    }
+
+    private void holdExactly(String id, String venue, long size) {
+        shard.change(new DeskChange.Adjust(List.of(new Adjustment(id, "T", "C", venue, size, 5_000, 0, "", "ops", 0))));
     }
 
     private static Terms sell(long contracts, int limit, TimeInForce timeInForce, boolean closes) {

@@ -157,7 +157,7 @@ record OrderPlanner(
             steps.add(new PlanStep.Rest(place.book(), place.price(), place.size()));
         } else if (!withdrawn && resting.place(order, size, usable) == null) {
             // An order that lacks only the time to rest has no trouble to show.
-            steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, usable)));
+            steps.add(new PlanStep.Unplaced(resting.whyUnplaced(order, open)));
         }
     }
 

@@ -13,6 +13,7 @@ import io.crossvenue.core.order.PassedOver;
 import io.crossvenue.core.plan.Offer;
 import io.crossvenue.core.plan.Planner;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +35,7 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
                             taker.terms().outcome().price(level.price(), Outcome.YES),
                             size + level.size()));
         }
+        size = offer.rules().tradable(size);
         return size == 0 || size < offer.rules().minTakingSize()
                 ? null
                 : Planner.split(List.of(offer), taker.terms().side(), size).get(0);
@@ -88,9 +90,18 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
 
     /** How much of the order's free size could go to any venue. */
     long routable(Order order) {
-        return order.terms().options().reduceOnly()
-                ? Math.min(order.free(), Closable.total(proposals.ledger(), order.key(), order.terms(), 0))
-                : order.free();
+        if (!order.terms().options().reduceOnly()) {
+            return order.free();
+        }
+        Map<String, Long> held = Closable.byVenue(
+                proposals.ledger(), order.key().trader(), order.key().contract(), order.terms(), 0);
+        for (Book book : liquidity.books(order)) {
+            held.computeIfPresent(
+                    book.venue(), (venue, size) -> liquidity.rules(book).tradable(size));
+        }
+        return Math.min(
+                order.free(),
+                held.values().stream().mapToLong(size -> Math.max(0, size)).sum());
     }
 
     /** Whether it is a reduce-only order that has closed all that it can. A standing one waits to see whether other orders' takers fill. */
@@ -118,8 +129,9 @@ record VenueCaps(Proposals proposals, Liquidity liquidity, YieldingCloses closes
     }
 
     private long held(Taker taker, Book book) {
-        return taker.terms().options().reduceOnly()
+        long size = taker.terms().options().reduceOnly()
                 ? Math.max(0, closes.left(taker.key(), taker.terms()).getOrDefault(book.venue(), 0L))
                 : closes.mostBeside(taker, book);
+        return size == Long.MAX_VALUE ? size : liquidity.rules(book).tradable(size);
     }
 }
