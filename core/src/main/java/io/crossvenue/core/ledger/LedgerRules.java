@@ -7,9 +7,10 @@ package io.crossvenue.core.ledger;
 public enum LedgerRules {
     UP_TO_0_3,
     FROM_0_4,
-    FROM_0_5;
+    FROM_0_5,
+    FROM_0_6;
 
-    public static final LedgerRules CURRENT = FROM_0_5;
+    public static final LedgerRules CURRENT = FROM_0_6;
 
     public boolean atLeast(LedgerRules other) {
         return compareTo(other) >= 0;

@@ -6,7 +6,7 @@
  * most 1,000 handshakes may be in progress, or 1/32 of {@code ulimit -n} if that is less. Past that, the oldest are
  * closed.
  *
- * <p>Routers speak version 5 of the peer protocol, which {@code Hello} defines. Routers of different versions do not
+ * <p>{@code Hello} states the version of the peer protocol. Routers of different versions do not
  * link, and both say so.
  */
 package io.crossvenue.replication.peer;

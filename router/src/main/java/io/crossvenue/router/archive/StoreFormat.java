@@ -7,11 +7,11 @@ import java.util.List;
 
 /**
  * The version of a store's rows. Each row of format 1 is also a row of format 2, of a kind that holds one order. Format 3
- * adds counters of hundredths. So an
+ * adds counters of hundredths, and format 4 adds fields to the rows. So an
  * upgrade is one small write, however large the store, and the old rows go as their orders age.
  */
 final class StoreFormat {
-    static final int VERSION = 3;
+    static final int VERSION = 4;
 
     private StoreFormat() {}
 
@@ -24,7 +24,7 @@ final class StoreFormat {
             tables.write(List.of(
                     new Change(Table.GENERAL, Rows.FORMAT, new byte[] {VERSION}),
                     new Unindexed(position.through(), 0, 0).mark()));
-        } else if (format[0] == 2) {
+        } else if (format[0] > 1 && format[0] < VERSION) {
             tables.write(List.of(new Change(Table.GENERAL, Rows.FORMAT, new byte[] {VERSION})));
         } else if (format[0] != VERSION) {
             throw new IllegalStateException("the finished orders are in format " + format[0]
