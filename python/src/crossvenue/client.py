@@ -34,6 +34,10 @@ class Options(TypedDict, total=False):
     expire_at: datetime
 
 
+class UnsentId(str):
+    """An id that this package has just made for one submit. Any other may have been sent before."""
+
+
 def _camel_case(name: str) -> str:
     first, *others = name.split("_")
     return first + "".join(map(str.capitalize, others))
@@ -105,7 +109,7 @@ class Client:
         **options: Unpack[Options],
     ) -> Order:
         """Returns once the order is saved. It enters at most once, and not after `enter_within` seconds."""
-        name = self.new_id() if client_order_id is None else client_order_id
+        name = UnsentId(self.new_id()) if client_order_id is None else client_order_id
         decided = self._routers.decide()
         body = {
             "clientOrderId": name,
@@ -117,11 +121,11 @@ class Client:
             "enterBy": decided + timedelta(seconds=enter_within),
             **{_camel_case(option): value for option, value in options.items()},
         }
-        request = Request("POST", "/v1/orders", body=body, decided=decided)
+        request = Request("POST", "/v1/orders", body=body, decided=decided, may_repeat=not isinstance(name, UnsentId))
         try:
             return self._read(await self._repeater.send(request, enter_within + self._patience, perishable=True))
         except OutcomeUnknown as error:
-            error.client_order_id = name
+            error.client_order_id = str(name)
             raise
 
     async def amend(self, order_id: str, *, size: Size | None = None, limit: Price | None = None) -> Order:

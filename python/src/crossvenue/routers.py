@@ -28,6 +28,7 @@ class Request:
     body: Json | None = None
     decided: datetime | None = None
     urgent: bool = False
+    may_repeat: bool = False
 
 
 @dataclass(frozen=True)
@@ -145,6 +146,8 @@ class Routers:
 
     async def attempt(self, url: str, request: Request, seconds: float = ANSWER_SECONDS) -> Answer:
         headers = {"Crossvenue-Decided": time_text(request.decided)} if request.decided else {}
+        if request.may_repeat:
+            headers["Crossvenue-May-Repeat"] = "true"
         data = None if request.body is None else json.dumps(request.body, default=_encode)
         session = self._urgent if request.urgent else self._usual
         timeout = aiohttp.ClientTimeout(total=seconds)

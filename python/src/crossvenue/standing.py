@@ -4,7 +4,7 @@ import asyncio
 from decimal import Decimal
 from typing import Unpack
 
-from .client import Client, Options
+from .client import Client, Options, UnsentId
 from .errors import Refused
 from .models import Order, Price, Side, Size
 
@@ -37,7 +37,7 @@ class StandingOrder:
                 if not self._client.latest(order).final:
                     return  # It could still fill beside its successor, which a later call sends.
             self._order = None
-            self._unanswered_id = self._client.new_id()
+            self._unanswered_id = UnsentId(self._client.new_id())
             try:
                 self._order = await self._client.submit(
                     self._contract, self._side, size, limit, "gtc", client_order_id=self._unanswered_id, **self._options

@@ -98,7 +98,9 @@ export function decidedNow(seen) {
  * @param {{inDoubt?: boolean, seen?: string | null, onRepeat?: () => void}} options `inDoubt`: an earlier call may have been saved
  */
 export async function deliver(method, path, body, { inDoubt = false, seen, onRepeat } = {}) {
-  const headers = decidedNow(seen);
+  const id = body && "clientOrderId" in body ? String(body.clientOrderId) : "";
+  const isNew = unusedIds.delete(id);
+  const headers = { ...decidedNow(seen), ...(id && !isNew && { "Crossvenue-May-Repeat": "true" }) };
   const giveUpAt = Date.now() + REPEAT_FOR_MS;
   let refusal = "";
   // The wall clock, read just before each attempt, so that a laptop that wakes does not send an old order.
@@ -108,7 +110,8 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
     } catch (caught) {
       const error = /** @type {ApiError} */ (caught);
       inDoubt ||= error.unknown;
-      if (!inDoubt || error.neverEntered || error.partlySaved) throw error;
+      if (isNew && (!inDoubt || error.neverEntered)) unusedIds.add(id);
+      if (!inDoubt || error.neverEntered || error.partlySaved || error.code === "lost") throw error;
       if (error.judged) refusal = `. A repeat was refused: ${error.message}`;
       // Only a submit gets a final answer by waiting.
       if (error.judged && !body?.enterBy) break;
@@ -122,8 +125,13 @@ export async function deliver(method, path, body, { inDoubt = false, seen, onRep
 /** Fills a path's gaps, escaped. @param {TemplateStringsArray} parts @param {string[]} values */
 export const path = (parts, ...values) => String.raw(parts, ...values.map(encodeURIComponent));
 
+/** The ids that this page has made, and under which it cannot have entered an order. Any other may be a repeat's. */
+const unusedIds = new Set();
+
 /** A clientOrderId or amendId that no other tab will choose. */
 export function newId() {
   const [random] = crypto.getRandomValues(new BigUint64Array(1));
-  return `web-${random.toString(36).padStart(13, "0")}`;
+  const id = `web-${random.toString(36).padStart(13, "0")}`;
+  unusedIds.add(id);
+  return id;
 }

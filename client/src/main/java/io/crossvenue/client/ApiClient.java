@@ -80,9 +80,10 @@ public final class ApiClient {
             String type,
             BodyPublisher body,
             @Nullable Instant decided,
-            Duration patience) {
+            Duration patience,
+            boolean mayRepeat) {
         Request(String method, String path, String type, BodyPublisher body, @Nullable Instant decided) {
-            this(method, path, type, body, decided, type.equals(CSV) ? UPLOAD : ANSWER);
+            this(method, path, type, body, decided, type.equals(CSV) ? UPLOAD : ANSWER, false);
         }
     }
 
@@ -154,7 +155,8 @@ public final class ApiClient {
 
     /** A read that may take minutes. */
     public JsonNode report(String path) throws IOException, InterruptedException {
-        return json(new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null, Duration.ofHours(1)), false);
+        return json(
+                new Request("GET", path, JSON_TYPE, BodyPublishers.noBody(), null, Duration.ofHours(1), false), false);
     }
 
     /** A POST that changes nothing. */
@@ -167,9 +169,15 @@ public final class ApiClient {
         return json(new Request(method, path, JSON_TYPE, bytes(body), decide()), false);
     }
 
+    /** Submits an order under an id that its user gave, and that an earlier command may therefore have sent. */
+    public JsonNode submitPerhapsAgain(String path, JsonNode order) throws IOException, InterruptedException {
+        Instant first = decided == null ? decide() : decided;
+        return json(new Request("POST", path, JSON_TYPE, bytes(order), first, ANSWER, true), false);
+    }
+
     /** A PUT that must leave a silent router quickly. Each attempt is a decision of its own, so none says when it was made. */
     public void renew(String path, JsonNode body, Duration patience) throws IOException, InterruptedException {
-        json(new Request("PUT", path, JSON_TYPE, bytes(body), null, patience), false);
+        json(new Request("PUT", path, JSON_TYPE, bytes(body), null, patience, false), false);
     }
 
     /** Sends the latest change, or a part of it, in another form. It keeps its date. */
@@ -323,6 +331,9 @@ public final class ApiClient {
                 .method(request.method(), request.body());
         if (request.decided() != null) {
             builder.header(TimingHeaders.DECIDED, request.decided().toString());
+        }
+        if (request.mayRepeat()) {
+            builder.header(TimingHeaders.MAY_REPEAT, "true");
         }
         if (addressee != null) {
             builder.header(LocalRouter.ADDRESSEE_HEADER, addressee.toString());

@@ -32,7 +32,7 @@ class CommandOutcomeTest {
 
     private final List<Heard> heard = new CopyOnWriteArrayList<>();
 
-    private record Heard(int status, String decided, String addressee, JsonNode body) {}
+    private record Heard(int status, String decided, String mayRepeat, String addressee, JsonNode body) {}
 
     @ParameterizedTest
     @ValueSource(
@@ -55,6 +55,22 @@ class CommandOutcomeTest {
                 .extracting(Heard::decided)
                 .containsOnly(heard.get(0).decided());
         assertThat(Instant.parse(heard.get(0).decided())).isBetween(TIME.minusSeconds(120), TIME);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"buy C0 1 0.5,", "buy C0 1 0.5 --id mine, true", "sell C0 1 0.5 --id mine, true"})
+    void onlyAnIdThatTheCommandMadeIsCalledNew(String command, String mayRepeat) throws IOException {
+        routers.add(saying(504)).add(saying(201, ORDER)).run(command);
+
+        assertThat(heard).extracting(Heard::mayRepeat).containsExactly(mayRepeat, mayRepeat);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"admin waive alder, false", "admin waive alder --nothing-restored, true"})
+    void aWaiverSaysThatNothingWasRestoredOnlyIfItsOperatorDoes(String command, boolean said) throws IOException {
+        routers.add(saying(200)).run(command);
+
+        assertThat(heard.get(0).body().path("nothingRestored").asBoolean()).isEqualTo(said);
     }
 
     @Test
@@ -248,6 +264,7 @@ class CommandOutcomeTest {
             heard.add(new Heard(
                     status,
                     exchange.getRequestHeaders().getFirst("Crossvenue-Decided"),
+                    exchange.getRequestHeaders().getFirst("Crossvenue-May-Repeat"),
                     exchange.getRequestHeaders().getFirst("Crossvenue-Router"),
                     ApiClient.JSON.readTree(exchange.getRequestBody())));
             answer(exchange, status, body);

@@ -105,7 +105,10 @@ final class ClusterCalls {
         Front front = apiThread.front();
         String venue = DeskEditor.known("venue", call.path("venue"), front.desk()::venue)
                 .name();
-        return front.waive(call.trader().name(), venue, call.timing()).thenApply(saved -> HttpAnswer.empty(204));
+        boolean nothingRestored =
+                !call.saysNothing() && call.body("nothingRestored").flag("nothingRestored");
+        return front.waive(call.trader().name(), venue, nothingRestored, call.timing())
+                .thenApply(saved -> HttpAnswer.empty(204));
     }
 
     CompletableFuture<HttpAnswer> vouch(HttpCall call) {

@@ -51,7 +51,13 @@ final class Origins {
         response.putHeader(HttpHeaders.ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, PUT, PATCH, DELETE")
                 .putHeader(
                         HttpHeaders.ACCESS_CONTROL_ALLOW_HEADERS,
-                        "authorization, content-type, " + TimingHeaders.DECIDED + ", " + TimingHeaders.SEEN)
+                        String.join(
+                                ", ",
+                                "authorization",
+                                "content-type",
+                                TimingHeaders.DECIDED,
+                                TimingHeaders.MAY_REPEAT,
+                                TimingHeaders.SEEN))
                 .putHeader(HttpHeaders.ACCESS_CONTROL_MAX_AGE, "600");
         HttpAnswer.empty(204).send(response);
         return true;

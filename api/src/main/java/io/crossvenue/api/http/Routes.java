@@ -246,7 +246,7 @@ final class Routes {
         ClusterCalls cluster = new ClusterCalls(apiThread, local, metrics.latency());
         operator(GET, "/health", "getHealth", cluster::health);
         operator(GET, "/latency", "getLatency", cluster::latency);
-        operator(POST, "/venues/:venue/waiver", "waiveVenue", bare(cluster::waive));
+        operator(POST, "/venues/:venue/waiver", "waiveVenue", cluster::waive);
         operator(POST, "/handover", "handOver", inTime(cluster::handOver));
         add(
                 POST,

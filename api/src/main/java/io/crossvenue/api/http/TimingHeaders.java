@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 /** The headers by which a client says when its user decided on a change, and what they were looking at. */
 public final class TimingHeaders {
     public static final String DECIDED = "Crossvenue-Decided";
+    /** Says that a submit's id may have been used before, so that its date does not show the order to be new. */
+    public static final String MAY_REPEAT = "Crossvenue-May-Repeat";
+
     public static final String SEEN = "Crossvenue-Seen";
     public static final String REVISION = "Crossvenue-Revision";
 
@@ -25,6 +28,11 @@ public final class TimingHeaders {
         String decided = single(headers, DECIDED);
         String seen = single(headers, SEEN);
         Timing timing = decided == null ? arrived : arrived.decidedAt(Words.micros(DECIDED, decided));
+        String mayRepeat = single(headers, MAY_REPEAT);
+        if (mayRepeat != null && !mayRepeat.equals("false")) {
+            Refusal.require(mayRepeat.equals("true"), MAY_REPEAT + " must be true or false");
+            timing = timing.perhapsRepeated();
+        }
         if (seen == null) {
             return timing;
         }

@@ -125,7 +125,7 @@ abstract class FixOnlyFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
         throw new UnsupportedOperationException();
     }
 

@@ -399,7 +399,7 @@ final class ScriptedFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
         return refuse(Refusal.Kind.UNAVAILABLE);
     }
 

@@ -29,6 +29,14 @@ class TimingHeadersTest {
         assertThat(server.front.timings.take()).isEqualTo(first);
     }
 
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void aSubmitCanSayThatItMayBeARepeat(boolean mayRepeat) throws InterruptedException {
+        submit(TimingHeaders.MAY_REPEAT, String.valueOf(mayRepeat));
+
+        assertThat(server.front.timings.take().mayRepeat()).isEqualTo(mayRepeat);
+    }
+
     @Test
     void aClientWhoseClockIsFastGainsNothing() throws InterruptedException {
         submit(TimingHeaders.DECIDED, Instant.now().plusSeconds(3_600).toString());
@@ -50,6 +58,7 @@ class TimingHeadersTest {
     @CsvSource({
         "Crossvenue-Decided,yesterday",
         "Crossvenue-Decided,1700000000",
+        "Crossvenue-May-Repeat,yes",
         "Crossvenue-Seen,0",
         "Crossvenue-Seen,99999999999"
     })

@@ -97,19 +97,31 @@ final class ClusterCommands {
     @Command(
             name = "waive",
             description =
-                    "After a reboot or a restore, stop waiting for a venue that is away. It may hold a forgotten child, which can then trade twice.")
+                    "After a reboot or a restore, stop waiting for a venue that is away. Until it lists its children, orders that may repeat a forgotten one are refused.")
     static final class Waive extends OperatorCommand {
         @Parameters(paramLabel = "VENUE", description = "Its name.")
         String venue = "";
 
+        @Option(
+                names = "--nothing-restored",
+                description =
+                        "State that no data folder was restored or replaced for this start, so that every order is taken. If that is untrue, an order can trade twice.")
+        boolean nothingRestored;
+
         @Override
         protected void run(ApiClient api) throws IOException, InterruptedException {
-            api.call("POST", admin("venues", venue, "waiver"), null);
+            api.call(
+                    "POST",
+                    admin("venues", venue, "waiver"),
+                    nothingRestored ? body().put("nothingRestored", true) : null);
             show(
                     body().put("venue", venue),
                     (out, asked) -> out.line(
                             asked,
-                            "No order waits for {venue} now. It may hold a forgotten child, and is checked when it returns."));
+                            "No order waits for {venue} now. It is checked when it returns."
+                                    + (nothingRestored
+                                            ? ""
+                                            : " Until then, orders that may repeat a forgotten one are refused. If no data folder was restored or replaced, run this again with --nothing-restored.")));
         }
     }
 

@@ -163,14 +163,14 @@ public final class OrderCommands {
          */
         private JsonNode submit(ApiClient api, ObjectNode terms) throws IOException, InterruptedException {
             try {
-                return api.call("POST", ORDERS, terms);
+                return givenId == null ? api.call("POST", ORDERS, terms) : api.submitPerhapsAgain(ORDERS, terms);
             } catch (IllegalStateException refusal) {
                 Matcher used = ID_USED.matcher(String.valueOf(refusal.getMessage()));
                 if (!used.find()) {
                     throw refusal;
                 }
                 String earlier = api.get(path(used.group(1))).path("enterBy").textValue();
-                return api.repeat("POST", ORDERS, terms.put("enterBy", earlier), false);
+                return api.submitPerhapsAgain(ORDERS, terms.put("enterBy", earlier));
             }
         }
     }

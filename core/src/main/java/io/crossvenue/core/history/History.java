@@ -62,8 +62,11 @@ public interface History {
         return unnamedThroughMicros() > Math.max(0, micros) && !restart().closed();
     }
 
-    /** Whether a loss was declared after this time, and the venues may not have named all its orders. */
-    boolean lostUnnamedSince(long micros);
+    /** Whether orders may be lacking since this time only because a waiver did not say that nothing was restored. */
+    boolean onlyWaiverLeavesDoubtSince(long micros);
+
+    /** What the next start must keep as its {@link Restart#earlierDoubtMicros}. */
+    long doubtForNextStartMicros();
 
     /** What was lost, what may be missing and how to go on. Empty unless that has stopped trading. */
     String loss();

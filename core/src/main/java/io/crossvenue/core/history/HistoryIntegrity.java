@@ -150,16 +150,32 @@ public final class HistoryIntegrity implements History {
 
     @Override
     public long unnamedThroughMicros() {
+        if (restart.nothingRestored() && lastLossMicros() < restart.atMicros()) {
+            return unnamedBeforeStartMicros();
+        }
         // A venue that has not listed may be the only witness of a loss.
         long lossMicros = Math.max(lastLossMicros(), restart.atMicros());
         return restart.unchecked().isEmpty() ? Math.min(lossMicros, unnamedMicros) : lossMicros;
     }
 
+    /** As {@link #unnamedThroughMicros}, if the last start lost nothing. */
+    private long unnamedBeforeStartMicros() {
+        long earlierMicros = restart.earlierDoubtMicros();
+        long despiteListsMicros = Math.min(Math.max(lastLossMicros(), earlierMicros), unnamedMicros);
+        return restart.unchecked().isEmpty() ? despiteListsMicros : Math.max(despiteListsMicros, earlierMicros);
+    }
+
     @Override
-    public boolean lostUnnamedSince(long micros) {
-        // Names that were dropped for their age stay free, even if orders are later kept for longer.
-        boolean dropped = restart.unchecked().isEmpty() && !anyForgotten() && unnamedMicros == lastLossMicros;
-        return lastLossMicros > Math.max(0, micros) && mayLackOrdersSince(micros) && !dropped;
+    public boolean onlyWaiverLeavesDoubtSince(long micros) {
+        return !restart.waived().isEmpty()
+                && lastLossMicros() < restart.atMicros()
+                && unnamedBeforeStartMicros() <= Math.max(0, micros);
+    }
+
+    @Override
+    public long doubtForNextStartMicros() {
+        // Starts with no trading and no waiver between them count as one.
+        return restart.closed() && restart.waived().isEmpty() ? restart.earlierDoubtMicros() : unnamedThroughMicros();
     }
 
     @Override
@@ -263,7 +279,13 @@ public final class HistoryIntegrity implements History {
     }
 
     public boolean restarted(
-            long serial, long endedMicros, List<String> venues, boolean closed, boolean copied, long atMicros) {
+            long serial,
+            long endedMicros,
+            List<String> venues,
+            boolean closed,
+            boolean copied,
+            long earlierDoubtMicros,
+            long atMicros) {
         if (serial <= restart.serial()) {
             return false;
         }
@@ -276,7 +298,9 @@ public final class HistoryIntegrity implements History {
                 venues,
                 List.of(),
                 closed,
-                copied || restart.copied());
+                copied || restart.copied(),
+                false,
+                earlierDoubtMicros);
         return true;
     }
 
@@ -289,15 +313,18 @@ public final class HistoryIntegrity implements History {
     }
 
     /** The venue stays unchecked, so its list is still read first when it is back. */
-    public boolean waive(String venue, String by, long atMicros) {
-        if (!restart.awaited().contains(venue)) {
-            return false;
+    public boolean waive(String venue, String by, boolean nothingRestored, long atMicros) {
+        boolean awaited = restart.awaited().contains(venue);
+        if (awaited) {
+            String risk = nothingRestored ? "" : ". It may hold a forgotten one";
+            ledger.alert(new Note(atMicros, by, "orders no longer wait for " + venue + " to list its children" + risk));
+            moveOn(restart.waiving(venue));
         }
-        ledger.alert(new Note(
-                atMicros,
-                by,
-                "orders no longer wait for " + venue + " to list its children. It may hold a forgotten one"));
-        return moveOn(restart.waiving(venue));
+        if (!nothingRestored || restart.nothingRestored() || !restart.waived().contains(venue)) {
+            return awaited;
+        }
+        ledger.alert(new Note(atMicros, by, "an operator has stated that nothing was restored for the last start"));
+        return moveOn(restart.withNothingRestored());
     }
 
     /** A venue that this shard's backup did not know of may hold its forgotten children all the same. */
@@ -402,7 +429,8 @@ public final class HistoryIntegrity implements History {
     /** The lost orders are from before the checkpoints, so only whole lists can name them. */
     private void listAgain(List<String> venues, long atMicros) {
         venues.forEach(venue -> checkpoints.put(venue, new Checkpoint(venue, 0, lists(venue))));
-        moveOn(new Restart(restart.serial(), atMicros, 0, ledger.lastNumber(), venues, List.of(), true, false));
+        moveOn(new Restart(
+                restart.serial(), atMicros, 0, ledger.lastNumber(), venues, List.of(), true, false, false, atMicros));
     }
 
     public boolean archiveLost(long through, @Nullable List<String> venues, long atMicros) {

@@ -57,6 +57,8 @@ public record HistoryState(
      * @param waived those for which an operator has said not to wait
      * @param closed the shard has yet to reopen, so it routes nothing
      * @param copied set only by release 0.3.0, and kept so that its logs replay to the same state
+     * @param nothingRestored an operator has said that every router started on its own current data
+     * @param earlierDoubtMicros orders through this time may have been lost unnamed before this start, whatever is said of it
      */
     public record Restart(
             long serial,
@@ -66,8 +68,10 @@ public record HistoryState(
             List<String> unchecked,
             List<String> waived,
             boolean closed,
-            boolean copied) {
-        static final Restart NONE = new Restart(0, 0, 0, 0, List.of(), List.of(), false, false);
+            boolean copied,
+            boolean nothingRestored,
+            long earlierDoubtMicros) {
+        static final Restart NONE = new Restart(0, 0, 0, 0, List.of(), List.of(), false, false, false, 0);
 
         public Restart {
             waived = Objects.requireNonNullElse(waived, List.of());
@@ -81,29 +85,49 @@ public record HistoryState(
         Restart listedBy(String venue) {
             List<String> others =
                     unchecked.stream().filter(other -> !other.equals(venue)).toList();
-            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, others, waived, closed, copied);
+            return with(others, waived, nothingRestored);
         }
 
         Restart awaiting(List<String> venues) {
             List<String> all =
                     Stream.concat(unchecked.stream(), venues.stream()).toList();
-            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, all, waived, closed, copied);
+            return with(all, waived, nothingRestored);
         }
 
         Restart waiving(String venue) {
+            return with(unchecked, GrowingList.plus(waived, venue), nothingRestored);
+        }
+
+        Restart withNothingRestored() {
+            return with(unchecked, waived, true);
+        }
+
+        private Restart with(List<String> nowUnchecked, List<String> nowWaived, boolean intact) {
+            return new Restart(
+                    serial,
+                    atMicros,
+                    lastEntryMicros,
+                    ordersThrough,
+                    nowUnchecked,
+                    nowWaived,
+                    closed,
+                    copied,
+                    intact,
+                    earlierDoubtMicros);
+        }
+
+        Restart reopened() {
             return new Restart(
                     serial,
                     atMicros,
                     lastEntryMicros,
                     ordersThrough,
                     unchecked,
-                    GrowingList.plus(waived, venue),
-                    closed,
-                    copied);
-        }
-
-        Restart reopened() {
-            return new Restart(serial, atMicros, lastEntryMicros, ordersThrough, unchecked, waived, false, false);
+                    waived,
+                    false,
+                    false,
+                    nothingRestored,
+                    earlierDoubtMicros);
         }
     }
 }

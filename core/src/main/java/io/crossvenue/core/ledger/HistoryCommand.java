@@ -27,12 +27,20 @@ public sealed interface HistoryCommand extends Command {
      *
      * @param closed nor until {@link Reopened}; false in older logs
      * @param copied the leader's data folder is a copy
+     * @param earlierDoubtMicros orders through this time may already have been lost unnamed; 0 in older logs
      */
-    record Restarted(long serial, long lastEntryMicros, List<String> venues, boolean closed, boolean copied)
+    record Restarted(
+            long serial,
+            long lastEntryMicros,
+            List<String> venues,
+            boolean closed,
+            boolean copied,
+            long earlierDoubtMicros)
             implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().restarted(serial, lastEntryMicros, venues, closed, copied, atMicros);
+            return ledger.integrity()
+                    .restarted(serial, lastEntryMicros, venues, closed, copied, earlierDoubtMicros, atMicros);
         }
     }
 
@@ -52,11 +60,11 @@ public sealed interface HistoryCommand extends Command {
         }
     }
 
-    /** An operator lets orders go on without this venue's list. */
-    record Waive(String venue, String by) implements HistoryCommand {
+    /** An operator lets orders go on without this venue's list, and may state that the start lost no order. */
+    record Waive(String venue, String by, boolean nothingRestored) implements HistoryCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.integrity().waive(venue, by, atMicros);
+            return ledger.integrity().waive(venue, by, nothingRestored, atMicros);
         }
     }
 

@@ -73,6 +73,26 @@ class HeldChangeTest extends ConsoleFixture {
         """)).isEqualTo(true);
     }
 
+    @Test
+    void onlyTheFirstUseOfAnIdThatThePageMadeIsCalledNew() {
+        openContract(0, CLUSTER.key(0), "C1");
+
+        assertThat(browser.run("""
+        const marks = [];
+        const real = window.fetch;
+        window.fetch = async (url, options) => {
+          if (!options?.body?.includes("clientOrderId")) return real(url, options);
+          marks.push(options.headers["Crossvenue-May-Repeat"] ?? "new");
+          return Response.json({});
+        };
+        return import("/net/api.js").then(async api => {
+          const made = api.newId();
+          for (const clientOrderId of [made, made, "typed"]) await api.deliver("POST", "/v1/orders", {clientOrderId});
+          return marks.join();
+        });
+        """)).isEqualTo("new,true,true");
+    }
+
     /** The router cannot date this one, so the page must. */
     @Test
     void anAmendmentHeldInAProxyUndoesNoLaterOne() {

@@ -215,7 +215,11 @@ class LostHistoryTest {
         routers.restartKeepingOrdersFor(1_000_000);
 
         assertThat(submit("forgotten", terms)).isEqualTo(Kind.FORGOTTEN);
-        assertThat(routers.trade("forgotten", 7).filled()).isEqualTo(7_00);
+        assertThat(submit("forgotten", buy(7)))
+                .as("the longer retention reaches back to the loss")
+                .isEqualTo(Kind.FORGOTTEN);
+        routers.ask(front -> front.submit(key("forgotten"), buy(7), front.now().decidedAt(front.clockMicros())));
+        routers.await(() -> routers.order("forgotten").filled() == 7_00);
     }
 
     @Test

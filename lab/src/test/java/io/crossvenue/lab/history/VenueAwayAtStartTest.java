@@ -10,6 +10,7 @@ import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.lead.ShardHealth;
 import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.FixOrigin;
 import io.crossvenue.core.order.Listing;
 import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
@@ -20,12 +21,12 @@ import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Status;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.front.Front;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.config.Faults;
 import io.crossvenue.venue.config.VenueEvent;
 import io.crossvenue.virtual.Storage;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -63,12 +64,12 @@ class VenueAwayAtStartTest {
         assertThat(order(anywhere).filled()).isZero();
         assertThat(health().uncheckedVenues()).containsExactly("alder");
 
-        routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.ask(front -> front.waive("ops", "alder", front.now()));
+        waive(false);
+        waive(false);
 
         routers.await(() -> order(anywhere).status() == Status.FILLED);
         routers.await(() -> order(birchOnly).status() == Status.FILLED);
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
+        assertThat(tradeAnew().filled()).isEqualTo(7_00);
         assertThat(health().uncheckedVenues()).isEmpty();
         assertThat(health().alerts()).extracting(Note::by).containsExactly("ops", "alder", "alder");
         assertThat(health().alerts().subList(1, 3))
@@ -141,7 +142,7 @@ class VenueAwayAtStartTest {
         routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.runFor(500);
 
-        assertThat(routers.trade("new", 7).children().get(0).venue()).isEqualTo("alder");
+        assertThat(tradeAnew().children().get(0).venue()).isEqualTo("alder");
     }
 
     @ParameterizedTest
@@ -232,20 +233,107 @@ class VenueAwayAtStartTest {
         assertThat(health().lostHistory()).as("one lift was enough").isEmpty();
     }
 
-    @Test
-    void afterAWaiverTheRepeatOfAForgottenOrderThatNoVenueNamesIsANewOrder() {
-        adapter.cannotList = true;
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+    void afterAPlainWaiverOnlyAnIdThatWasJustMadeEnters(boolean away, boolean lossIsSeen) {
         forgetATradeAtAlder();
+        if (lossIsSeen) {
+            rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        }
+        restoreAndGoOnWithoutAlder(away);
+
+        for (Sender sender : Sender.values()) {
+            assertThatThrownBy(() -> send(sender, "forgotten"))
+                    .as("%s", sender)
+                    .hasMessageContaining("may repeat one")
+                    .matches(refusal -> refusal.getMessage().contains("waive alder --nothing-restored") != lossIsSeen);
+        }
+        assertThat(routers.childrenAtVenue()).isOne();
+        assertThat(tradeAnew().filled()).isEqualTo(7_00);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "false, true", "true, false", "false, false"})
+    void everyOrderEntersOnceAnOperatorSaysThatNothingWasRestored(boolean away, boolean afterAPlainWaiver) {
+        adapter.cannotList = !away;
+        if (away) {
+            routers.play(new VenueEvent.Cut(600.0));
+        }
+        start((disk, image) -> {});
+        routers.runFor(3_000);
+        start((disk, image) -> {});
+        if (afterAPlainWaiver) {
+            waive(false);
+            assertThat(repeat()).isEqualTo(Refusal.Kind.FORGOTTEN);
+        }
+
+        waive(true);
+
+        for (Sender sender : Sender.values()) {
+            assertThat(send(sender, sender.name()).changed()).as("%s", sender).isTrue();
+        }
+        assertThat(answersAbout(new OrderRef.ByKey(Routers.key("other")))).containsOnly(Refusal.Kind.NOT_FOUND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void sayingThatOfAPowerCutDoesNotCoverAnEarlierRestore(boolean away) {
+        forgetATradeAtAlder();
+        restoreAndGoOnWithoutAlder(away);
+        start((disk, image) -> {});
+
+        waive(true);
+
+        assertThatThrownBy(() -> send(Sender.UNDATED, "forgotten"))
+                .hasMessageContaining("may repeat one")
+                .hasMessageNotContaining("--nothing-restored");
+    }
+
+    @Test
+    void nobodyCanSayThatOnceALossHasShown() {
+        forgetATradeAtAlder();
+        rest(Routers.key("at birch"), Routers.RESTING.with(AT_BIRCH));
+        routers.play(new VenueEvent.Cut(600.0));
         start(Storage::restore);
-        routers.ask(front -> front.waive("ops", "alder", front.now()));
-        routers.runFor(500);
+        routers.await(() -> !health().lostHistory().isEmpty());
 
-        CompletableFuture<?> repeat =
-                routers.leader().send(front -> front.submit(Routers.key("forgotten"), Routers.buy(7)));
-        routers.await(repeat::isDone);
-        routers.runFor(1_000);
+        assertThatThrownBy(() -> waive(true)).hasMessageContaining("history has been found lost");
+    }
 
-        assertThat(routers.childrenAtVenue()).isEqualTo(2);
+    /** The ways to send an id that may have been sent before. */
+    private enum Sender {
+        UNDATED,
+        GIVEN_ITS_ID,
+        RESENDING_OVER_FIX
+    }
+
+    private Front.Accepted send(Sender sender, String id) {
+        return routers.ask(front -> switch (sender) {
+            case UNDATED -> front.submit(Routers.key(id), Routers.buy(7));
+            case GIVEN_ITS_ID ->
+                front.submit(
+                        Routers.key(id),
+                        Routers.buy(7),
+                        front.now().decidedAt(front.clockMicros()).perhapsRepeated());
+            case RESENDING_OVER_FIX ->
+                front.submit(
+                        Routers.key(id),
+                        Routers.buy(7)
+                                .with(OrderOptions.NONE.withFix(
+                                        new FixOrigin(0, front.clockMicros() + 60_000_000, List.of(), null))));
+        });
+    }
+
+    private Order tradeAnew() {
+        OrderKey key = Routers.key("new");
+        routers.ask(front -> front.submit(key, Routers.buy(7), front.now().decidedAt(front.clockMicros())));
+        routers.await(() -> order(key).isFinal());
+        return order(key);
+    }
+
+    private void waive(boolean nothingRestored) {
+        routers.ask(front -> front.waive("ops", "alder", nothingRestored, front.now()));
+        routers.runFor(3_000);
     }
 
     @Test
@@ -266,7 +354,7 @@ class VenueAwayAtStartTest {
         routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.runFor(500);
 
-        assertThat(routers.trade("new", 7).number()).isGreaterThan(first.number());
+        assertThat(tradeAnew().number()).isGreaterThan(first.number());
     }
 
     @Test
@@ -344,7 +432,7 @@ class VenueAwayAtStartTest {
         routers.ask(front -> front.waive("ops", "alder", front.now()));
         routers.runFor(500);
 
-        assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
+        assertThat(tradeAnew().filled()).isEqualTo(7_00);
         routers.await(() -> !health().lostHistory().isEmpty());
     }
 

@@ -70,7 +70,7 @@ class VenueMissingFromFileTest {
                                 routers.ask(front -> front.health(shard)).uncheckedVenues())
                         .containsExactly("birch"));
 
-        routers.ask(front -> front.waive("ops", "birch", front.now()));
+        routers.ask(front -> front.waive("ops", "birch", true, front.now()));
         routers.runFor(500);
         assertThat(routers.trade("new", 7).filled()).isEqualTo(7_00);
     }

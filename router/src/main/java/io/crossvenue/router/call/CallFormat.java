@@ -91,12 +91,18 @@ final class CallFormat {
         out.number(timing.lapsesMicros())
                 .flag(timing.fixed())
                 .number(timing.seenRevision())
-                .optional(timing.epoch(), CallFormat::epoch);
+                .optional(timing.epoch(), CallFormat::epoch)
+                .flag(timing.mayRepeat());
     }
 
     private static Timing timing(ByteReader in) {
         return new Timing(
-                RequestFormat.date(in), in.number(), in.flag(), in.intNumber(), in.optional(CallFormat::epoch));
+                RequestFormat.date(in),
+                in.number(),
+                in.flag(),
+                in.intNumber(),
+                in.optional(CallFormat::epoch),
+                in.flag());
     }
 
     private static void epoch(ByteWriter out, SessionEpoch epoch) {

@@ -13,15 +13,17 @@ import org.jspecify.annotations.Nullable;
  * @param fixed a repeat would have the same date, so there is no use in inviting one
  * @param seenRevision of the desk, which the caller was looking at; 0 if they did not say
  * @param epoch of the FIX session that makes the call; else null
+ * @param mayRepeat its client did not just make the id, so the same submit may have been sent before, with an earlier date
  */
 public record Timing(
         ChangeDate date,
         long lapsesMicros,
         boolean fixed,
         int seenRevision,
-        @Nullable SessionEpoch epoch) {
+        @Nullable SessionEpoch epoch,
+        boolean mayRepeat) {
     /** For a call that changes nothing, or that a router makes for itself. */
-    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null);
+    public static final Timing NONE = new Timing(ChangeDate.NONE, 0, false, 0, null, false);
 
     /** Under the 4 s for which a front waits, so that nothing is begun after its caller has been told of a timeout. */
     public static final long AGE_MAX_MICROS = 3_000_000;
@@ -38,7 +40,7 @@ public record Timing(
      */
     public static Timing arrived(long earliestMicros, long latestMicros, long source, long place) {
         ChangeDate date = new ChangeDate(earliestMicros, latestMicros, source, place * PARTS_MAX);
-        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null);
+        return new Timing(date, earliestMicros + AGE_MAX_MICROS, false, 0, null, false);
     }
 
     /** For a request that says when its user decided. That can only make it older. All its repeats share a source. */
@@ -48,7 +50,8 @@ public record Timing(
                 Math.min(lapsesMicros, micros + DECIDED_AGE_MAX_MICROS),
                 micros <= date.earliestMicros(),
                 seenRevision,
-                epoch);
+                epoch,
+                mayRepeat);
     }
 
     /** The caller still wanted the change at this time or later. It is past the date's start if sending the request took long. */
@@ -67,20 +70,24 @@ public record Timing(
     }
 
     private Timing with(ChangeDate other) {
-        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch);
+        return new Timing(other, lapsesMicros, fixed, seenRevision, epoch, mayRepeat);
     }
 
     public Timing in(SessionEpoch sessionEpoch) {
-        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch);
+        return new Timing(date, lapsesMicros, fixed, seenRevision, sessionEpoch, mayRepeat);
     }
 
     /** For a change whose every attempt has this date. It lapses when it would have. */
     public Timing dated(ChangeDate decided) {
-        return new Timing(decided, lapsesMicros, true, seenRevision, epoch);
+        return new Timing(decided, lapsesMicros, true, seenRevision, epoch, mayRepeat);
     }
 
     public Timing seeing(int revision) {
-        return new Timing(date, lapsesMicros, fixed, revision, epoch);
+        return new Timing(date, lapsesMicros, fixed, revision, epoch, mayRepeat);
+    }
+
+    public Timing perhapsRepeated() {
+        return new Timing(date, lapsesMicros, fixed, seenRevision, epoch, true);
     }
 
     /** For one of a request's changes, which follow each other in the order of their indexes. */
@@ -90,12 +97,12 @@ public record Timing(
 
     /** For the rest of a job that was begun in time. */
     public Timing ageless() {
-        return new Timing(date, 0, fixed, seenRevision, epoch);
+        return new Timing(date, 0, fixed, seenRevision, epoch, mayRepeat);
     }
 
     /** For a change that may rightly wait, and that is repeated with this date until a leader answers. */
     public Timing forGood() {
-        return new Timing(date, 0, true, seenRevision, epoch);
+        return new Timing(date, 0, true, seenRevision, epoch, mayRepeat);
     }
 
     public void requireInTime(long nowMicros) {

@@ -257,9 +257,10 @@ public final class ClusterFront implements Front {
     }
 
     @Override
-    public CompletableFuture<?> waive(String by, String venue, Timing timing) {
+    public CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing) {
         return Futures.all(IntStream.range(0, shards.size())
-                .mapToObj(shard -> dispatch.call(shard, by, new Call.Waive(venue), timing, Notice.Saved.class))
+                .mapToObj(shard ->
+                        dispatch.call(shard, by, new Call.Waive(venue, nothingRestored), timing, Notice.Saved.class))
                 .toList());
     }
 

@@ -251,8 +251,16 @@ public interface Front {
     /** Gives an order that reached its cap on children as many again. */
     CompletableFuture<Order> resume(String by, String orderId, Timing timing);
 
-    /** Lets every shard go on without the venue's list of children. It changes nothing where that is not awaited. */
-    CompletableFuture<?> waive(String by, String venue, Timing timing);
+    /**
+     * Lets every shard go on without the venue's list of children. It changes nothing where that was not awaited.
+     *
+     * @param nothingRestored the operator's word that the last start lost no order. It may follow a plain waiver.
+     */
+    CompletableFuture<?> waive(String by, String venue, boolean nothingRestored, Timing timing);
+
+    default CompletableFuture<?> waive(String by, String venue, Timing timing) {
+        return waive(by, venue, false, timing);
+    }
 
     CompletableFuture<ShardHealth> health(int shard);
 

@@ -50,8 +50,13 @@ public final class HistoryCheck {
             if (warning.kind() == LossWarning.Kind.LOSS) {
                 term.leader.propose(new HistoryCommand.HistoryLost(warning.serial(), 0, warning.text()));
             } else {
-                term.leader.propose(
-                        new HistoryCommand.Restarted(warning.serial(), lastEntryMicros, venues(), true, false));
+                term.leader.propose(new HistoryCommand.Restarted(
+                        warning.serial(),
+                        lastEntryMicros,
+                        venues(),
+                        true,
+                        false,
+                        term.leader.ahead().history().doubtForNextStartMicros()));
             }
         }
         awaitLists();

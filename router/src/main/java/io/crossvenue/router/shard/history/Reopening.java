@@ -107,7 +107,8 @@ public final class Reopening {
     private void shareLoss() {
         long startMicros = history().restart().atMicros();
         if (lostElsewhere
-                && history().unnamedThroughMicros() >= startMicros
+                && (history().unnamedThroughMicros() >= startMicros
+                        || history().restart().nothingRestored())
                 && history().lastLossMicros() < startMicros) {
             term.leader.propose(new HistoryCommand.HistoryLost(
                     0, 0, "another shard has lost some, and a waived venue may hold this one's forgotten children"));

@@ -118,22 +118,26 @@ public final class EntryDeadline {
         }
     }
 
-    /** Once a shard knows of a loss and cannot name every lost order, only its sender can say that a submit is new. */
+    /** While lost orders may be unnamed, only whoever has just made an id can say that its submit is new. */
     private void requireDateAfterLoss(Terms terms, Timing timing) {
-        if (!term.leader.ahead().history().lostUnnamedSince(keptSinceMicros())) {
+        History history = term.leader.ahead().history();
+        FixOrigin fix = terms.options().fix();
+        boolean saysNew = fix == null ? timing.statesDecision() && !timing.mayRepeat() : fix.token() != 0;
+        if (saysNew || !history.mayLackOrdersSince(keptSinceMicros())) {
             return;
         }
-        FixOrigin fix = terms.options().fix();
-        boolean saysWhen = fix == null ? timing.statesDecision() : fix.token() != 0;
-        if (!saysWhen) {
-            throw new Refusal(
-                    Kind.FORGOTTEN,
-                    "the cluster has lost orders that it cannot name, and this may repeat one, so it is not entered. "
-                            + (fix == null
-                                    ? "Send new orders with a Crossvenue-Decided header"
-                                    : "Send new orders without PossDupFlag(43) or PossResend(97)")
-                            + ". If this is a repeat, stop it, and ask an operator to reconcile");
-        }
+        String how = fix != null
+                ? "without PossDupFlag(43) or PossResend(97)"
+                : timing.mayRepeat() ? "under ids that the client makes for them" : "with a Crossvenue-Decided header";
+        String wayOut = history.onlyWaiverLeavesDoubtSince(keptSinceMicros())
+                ? ". If no data folder was restored or replaced, an operator ends this with: crossvenue admin waive "
+                        + history.restart().waived().get(0) + " --nothing-restored"
+                : "";
+        throw new Refusal(
+                Kind.FORGOTTEN,
+                "the cluster may have lost orders that it cannot name, and this may repeat one, so it is not entered."
+                        + " Send new orders " + how + ". If this is a repeat, stop it, and ask an operator to reconcile"
+                        + wayOut);
     }
 
     /** "Never entered" cannot be said of a submit that may have made a lost order which no venue has named. */

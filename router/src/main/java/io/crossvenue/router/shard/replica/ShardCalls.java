@@ -1,6 +1,8 @@
 package io.crossvenue.router.shard.replica;
 
+import io.crossvenue.core.Refusal;
 import io.crossvenue.core.gateway.VenueFunds;
+import io.crossvenue.core.history.History;
 import io.crossvenue.core.lead.HealthCheck;
 import io.crossvenue.core.lead.UnheardFills;
 import io.crossvenue.core.ledger.HistoryCommand;
@@ -59,7 +61,15 @@ record ShardCalls(
 
     private void waive(Caller caller, Call.Waive waive) {
         context.lastWord(caller).checkAge();
-        term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by()));
+        History history = term.leader.ahead().history();
+        if (waive.nothingRestored()
+                && history.loss().startsWith(History.LOST)
+                && history.lastLossMicros() >= history.restart().atMicros()) {
+            throw new Refusal(
+                    Refusal.Kind.CONFLICT,
+                    "history has been found lost since the last start, so waive without saying that nothing was restored");
+        }
+        term.leader.propose(new HistoryCommand.Waive(waive.venue(), caller.by(), waive.nothingRestored()));
         term.tellWhenCommitted(caller, new Notice.Saved(caller.id()));
     }
 }
