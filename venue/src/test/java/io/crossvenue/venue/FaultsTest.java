@@ -2,6 +2,7 @@ package io.crossvenue.venue;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.crossvenue.venue.config.SettingsChange;
 import io.crossvenue.venuefix.orders.Quantities;
 import io.crossvenue.venuefix.orders.Reply;
 import java.util.ArrayList;
@@ -102,6 +103,20 @@ class FaultsTest {
         assertThat(desk.news()).hasSize(100).allMatch(reply -> reply.endsWith("REJECTED 0 UNAVAILABLE"));
         assertThat(rig.recorded("fill")).hasSizeBetween(35, 65);
         assertThat(rig.recorded("done")).hasSize(100);
+    }
+
+    @Test
+    void aClearRejectBehindAVagueOneIsRecordedAsWithheld() {
+        rig.control(() -> rig.venue.setSettings(Configs.read("{cash: '0'}", SettingsChange.class)));
+        rig.faults("vagueReject: 1");
+        IntStream.range(0, 100).forEach(n -> desk.take("A-" + n, 50, 1));
+
+        assertThat(desk.news()).hasSize(100).allMatch(reply -> reply.endsWith("REJECTED 0 UNAVAILABLE"));
+        assertThat(rig.recorded("withheld"))
+                .isNotEmpty()
+                .hasSameSizeAs(rig.recorded("done").stream()
+                        .filter(line -> line.toString().contains("no-funds"))
+                        .toList());
     }
 
     @Test

@@ -4,6 +4,7 @@ import io.crossvenue.venue.child.VenueChild;
 import io.crossvenue.venue.config.Fault;
 import io.crossvenue.venue.engine.Engine;
 import io.crossvenue.venue.engine.EngineReport;
+import io.crossvenue.venue.record.Recorder;
 import io.crossvenue.venue.runtime.Context;
 import io.crossvenue.venuefix.orders.Reply;
 import io.crossvenue.venuefix.orders.Reply.Reason;
@@ -15,6 +16,7 @@ import java.util.List;
 public final class EngineDoor {
     private final Context context;
     private final Engine engine;
+    private final Recorder recorder;
 
     /** Only what had been read before the stall began. */
     private final Deque<Runnable> held = new ArrayDeque<>();
@@ -34,9 +36,10 @@ public final class EngineDoor {
         default void entered() {}
     }
 
-    public EngineDoor(Context context, Engine engine) {
+    public EngineDoor(Context context, Engine engine, Recorder recorder) {
         this.context = context;
         this.engine = engine;
+        this.recorder = recorder;
     }
 
     public boolean stalled() {
@@ -82,6 +85,9 @@ public final class EngineDoor {
         } else {
             EngineReport vague = engine.report(child, Reply.State.REJECTED, null, Reason.UNAVAILABLE);
             List<EngineReport> truth = enter(child);
+            if (child.history().state() == Reply.State.REJECTED) {
+                recorder.withheld(child.id());
+            }
             sender.hear(List.of(vague));
             context.late(() -> sender.hear(truth));
         }

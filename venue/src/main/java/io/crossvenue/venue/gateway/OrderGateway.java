@@ -33,7 +33,7 @@ public final class OrderGateway implements OrderPort {
         this.context = context;
         sessions = new Sessions(context);
         replies = new ReplyPath(context, sessions, new ReplyFaults(context, recorder));
-        door = new EngineDoor(context, engine);
+        door = new EngineDoor(context, engine, recorder);
         this.engine = engine;
         this.recorder = recorder;
         requests = new RequestPath(context, this, engine, new StatusStore(context, engine, recorder), replies);

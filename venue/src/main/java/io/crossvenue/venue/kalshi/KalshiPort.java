@@ -58,7 +58,7 @@ public final class KalshiPort implements OrderPort {
         this.account = account;
         this.orders = orders;
         key = new DeskKey(context.config());
-        door = new EngineDoor(context, engine);
+        door = new EngineDoor(context, engine, recorder);
         limits = new MessageLimits(context);
         faults = new ReplyFaults(context, recorder);
         groups = new GroupCalls(context, engine, orders, recorder);
