@@ -118,10 +118,10 @@ public final class Gateway {
         this.venue = venue;
         this.shards = shards;
         this.time = time;
-        funds = new VenueFunds(time, text -> listener.alert(terms().name(), text));
         this.listener = listener;
         poller = new StatusPoller(venue, shards, term, time, queryTiming, pace, listener, this::queriesBackedUp);
         timing = poller.timing;
+        funds = new VenueFunds(time, timing, text -> listener.alert(terms().name(), text));
         expiry = new VenueExpiry(time, poller, queryTiming);
         corrections = new CorrectionPoller(time, poller);
         reductions = new ChildReductions(time, poller, this, listener);

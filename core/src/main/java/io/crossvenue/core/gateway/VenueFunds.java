@@ -2,36 +2,55 @@ package io.crossvenue.core.gateway;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.order.Child;
-import io.crossvenue.core.venue.VenueReport;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Side;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * How much a prefunded venue can still pay for. It is only a hint, kept outside the log: the venue rejects a child that its
  * cash cannot cover, which is safe. Other shards spend the same cash, and that shows here with the venue's next report.
+ *
+ * <p>Nothing orders balances and children's reports, so what children have done since the last balance is a guess. Each guess
+ * lapses, and errs towards sending. The balance itself never lapses, since some venues report only changes.
  */
 public final class VenueFunds {
-    /** After a reject for no funds, children must be cheaper for this long, unless the balance rises. */
+    /** After a reject for no funds, children on that side of that listing must be cheaper for this long, unless the balance rises. */
     private static final long CEILING_NS = 1_000 * Time.MILLIS;
+
+    /** With two round trips, this is how long an unanswered child holds cash. */
+    private static final long COMMIT_NS = 50 * Time.MILLIS;
+
+    /** An adapter that polls has had a new balance by then. */
+    private static final long UNREPORTED_NS = 3_000 * Time.MILLIS;
 
     /** A shortage that comes and goes raises no more alerts than this allows. */
     private static final long ALERT_EVERY_NS = 600_000 * Time.MILLIS;
 
     private final Time time;
+    private final VenueTiming timing;
     private final Consumer<String> alert;
 
-    /** The costs of the children that the venue has yet to answer, which no report of its balance is sure to count. */
-    private final Map<String, Long> unanswered = new HashMap<>();
+    /** The costs of the children that the venue has yet to answer, less what its balance has fallen by since they left. */
+    private final DatedCosts unanswered = new DatedCosts();
+
+    /** What the venue's answers since its last balance have cost or given back. */
+    private final DatedCosts unreported = new DatedCosts();
+
+    /** The costs of the unanswered children that left after the last balance came, which therefore does not count them. */
+    private final DatedCosts sentSinceBalance = new DatedCosts();
+
+    private final Map<BookSide, Reject> rejects = new HashMap<>();
 
     private @Nullable Balance reported;
-    private long unansweredMicros;
-    private long spentSinceReportMicros;
-    private long ceilingMicros = Long.MAX_VALUE;
-    private Time.Alarm ceilingLapses = Time.Alarm.NONE;
     private boolean alerted;
+
+    private record BookSide(Listing listing, Side side) {}
+
+    private record Reject(String childId, long stakeMicros) {}
 
     /**
      * What a venue has said of the desk's account.
@@ -41,8 +60,9 @@ public final class VenueFunds {
     public record Balance(long cashMicros, long freeMicros, long asOfMicros) {}
 
     /** The alert's text follows the venue's name. */
-    VenueFunds(Time time, Consumer<String> alert) {
+    VenueFunds(Time time, VenueTiming timing, Consumer<String> alert) {
         this.time = time;
+        this.timing = timing;
         this.alert = alert;
     }
 
@@ -52,48 +72,94 @@ public final class VenueFunds {
     }
 
     public void report(long cashMicros, long freeMicros) {
-        if (reported != null && freeMicros > reported.freeMicros) {
-            ceilingMicros = Long.MAX_VALUE;
+        dropLapsed();
+        if (reported != null) {
+            unanswered.takeOffOldest(reported.freeMicros - unreported.totalMicros() - freeMicros);
+            if (freeMicros > reported.freeMicros) {
+                rejects.clear();
+            }
         }
         reported = new Balance(cashMicros, freeMicros, time.wallMicros());
-        spentSinceReportMicros = 0;
+        unreported.clear();
+        sentSinceBalance.clear();
     }
 
     /** Whether anything is known that could rule a child out. */
     public boolean limited() {
-        return reported != null || ceilingMicros != Long.MAX_VALUE;
+        return reported != null || !rejects.isEmpty();
     }
 
     /** What the next child may cost. */
     public long freeMicros() {
+        dropLapsed();
         return reported == null
-                ? ceilingMicros
-                : Math.max(0, Math.min(ceilingMicros, reported.freeMicros - unansweredMicros - spentSinceReportMicros));
+                ? Long.MAX_VALUE
+                : Math.max(0, reported.freeMicros - unanswered.totalMicros() - unreported.totalMicros());
+    }
+
+    /**
+     * The most that the next child there may have at stake, which is its cost if it closes nothing. A rejected child that had
+     * more at stake than the balance may only have been wrong about what it closes, so it casts no doubt on the balance.
+     */
+    public long stakeMaxMicros(Listing listing, Side yesSide) {
+        Reject last = rejects.isEmpty() ? null : rejects.get(new BookSide(listing, yesSide));
+        if (last == null) {
+            return Long.MAX_VALUE;
+        }
+        long trustedMicros = reported != null && reported.freeMicros < last.stakeMicros ? reported.freeMicros : 0;
+        return Math.max(last.stakeMicros / 2, trustedMicros);
     }
 
     public void sending(String childId, long costMicros) {
-        unanswered.put(childId, costMicros);
-        unansweredMicros += costMicros;
+        dropLapsed();
+        unanswered.add(childId, costMicros, time.nowNs());
+        sentSinceBalance.add(childId, costMicros, time.nowNs());
     }
 
-    /** The venue has seen the child, so its next report counts it. */
-    public void answered(String childId) {
-        long costMicros = Objects.requireNonNullElse(unanswered.remove(childId), 0L);
-        unansweredMicros -= costMicros;
-        spentSinceReportMicros += costMicros;
+    /** The venue has seen the child, so its next balance counts it. Returns whether the child's cost stands until then. */
+    public boolean answered(String childId) {
+        dropLapsed();
+        unanswered.remove(childId);
+        long costMicros = sentSinceBalance.remove(childId);
+        if (costMicros > 0) {
+            unreported.add(childId, costMicros, time.nowNs());
+        }
+        return costMicros > 0;
     }
 
     /** Gives back the cost of what the child did not fill. */
-    public void ended(Child child, long costMicros) {
-        answered(child.id());
-        spentSinceReportMicros -= Math.round(
-                costMicros * (1 - (double) child.filled() / child.intent().size()));
-        if (child.reason().equals(VenueReport.Found.NO_FUNDS)) {
-            ceilingMicros = Math.min(ceilingMicros, costMicros / 2);
-            ceilingLapses.cancel();
-            ceilingLapses = time.after(CEILING_NS, () -> ceilingMicros = Long.MAX_VALUE);
-            ranShort();
+    public void ended(Child child, long unfilledCostMicros) {
+        if (answered(child.id())) {
+            double filledShare = (double) child.filled() / child.intent().size();
+            unreported.add(child.id(), Math.round(unreported.remove(child.id()) * filledShare), time.nowNs());
+        } else if (child.intent().resting() && child.state() == ChildState.CANCELLED) {
+            unreported.add(child.id(), -unfilledCostMicros, time.nowNs());
         }
+    }
+
+    /** The venue has rejected the child for want of cash. */
+    public void rejected(Child child, Side yesSide, long stakeMicros) {
+        BookSide where = new BookSide(child.intent().listing(), yesSide);
+        Reject reject = new Reject(child.id(), stakeMicros);
+        rejects.merge(where, reject, (old, next) -> old.stakeMicros < next.stakeMicros ? old : next);
+        time.after(
+                CEILING_NS,
+                () -> rejects.computeIfPresent(where, (same, last) -> last.childId.equals(child.id()) ? null : last));
+        ranShort();
+    }
+
+    /** Cash may have come in since a reject, so the next child may be half as large again as one that has filled. */
+    public void filled(Child child, Side yesSide, long stakeMicros) {
+        rejects.computeIfPresent(
+                new BookSide(child.intent().listing(), yesSide),
+                (where, last) -> new Reject(last.childId, Math.max(last.stakeMicros, 3 * stakeMicros)));
+    }
+
+    private void dropLapsed() {
+        long nowNs = time.nowNs();
+        unanswered.dropThrough(nowNs - Math.min(Gateway.STUCK_NS, COMMIT_NS + 2 * timing.usualRoundTripNs()));
+        sentSinceBalance.dropThrough(nowNs - UNREPORTED_NS);
+        unreported.dropThrough(nowNs - UNREPORTED_NS);
     }
 
     /** An order has got less there than it wanted. The alert comes in a turn of its own. */

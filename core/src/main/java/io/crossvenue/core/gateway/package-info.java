@@ -3,7 +3,8 @@
  * until it is settled, all within the venue's message limits. It speaks through {@code core.venue}, and never touches
  * the ledger.
  *
- * <p>After a venue rejects a child for want of cash, it gets only children of half that cost for a second.
+ * <p>After a venue rejects a child for want of cash, that side of that listing gets only children of half that cost for a
+ * second, or those that a smaller balance covers.
  *
  * <h2>Message limits</h2>
  *

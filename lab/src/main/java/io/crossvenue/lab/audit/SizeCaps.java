@@ -58,8 +58,11 @@ final class SizeCaps {
             if (child.sentAt() <= miss.until()
                     && Math.max(child.arrivedAt(), child.answeredAt == Long.MAX_VALUE ? 0 : child.answeredAt)
                             >= since) {
-                free -= Line.times(DOLLAR_MICROS, child.size);
-                if (child.done != null && child.done.status.equals("rejected")) {
+                free -= child.arrivedAt() >= since ? Line.times(DOLLAR_MICROS, child.size) : 0;
+                if (child.done != null
+                        && child.done.status.equals("rejected")
+                        && child.order.contract.equals(miss.submit().contract)
+                        && child.order.buy == miss.submit().buy) {
                     ceiling =
                             Math.min(ceiling, Line.times(atStake(child.order.buy, child.order.price), child.size) / 2);
                 }

@@ -29,6 +29,8 @@ class PriceCheckTest {
                 named("it paid more", offer(pays("0.52"), "0.50", 4_000, 6_000)),
                 named("birch had the cash for it", withFreeCash("51")),
                 named("birch had the cash for a part", withFreeCash("20")),
+                named("birch had just rejected a sale", afterAReject("C0", "sell")),
+                named("birch had just rejected a purchase of another contract", afterAReject("C1", "buy")),
                 named("a close passed over a venue where it was short", closesAShortOn("birch")),
                 named("birch had answered a query about its trader's close", besideAClose(4_900, "query")),
                 named(
@@ -156,6 +158,7 @@ class PriceCheckTest {
                 named("an unsent child's size did better", lateFirstRound(5_050, 2, "0.49")),
                 named("it went back to a far venue that had filled it", goesBackAfterAFill()),
                 named("birch had too little cash", withFreeCash("0.40")),
+                named("birch had just rejected a purchase of that contract", afterAReject("C0", "buy")),
                 named("a close held nothing on birch", closesAShortOn("alder")),
                 named("birch had left its trader's close unanswered", besideAClose(4_000, "withheld")),
                 named("with its fee the offer was no better", offer(pays("0.51"), "0.50", 4_000, 6_000)),
@@ -663,6 +666,16 @@ class PriceCheckTest {
                 "0.50",
                 4_000,
                 6_000);
+    }
+
+    private static RunRecords afterAReject(String contract, String side) {
+        String keys = "'contract':'%s','side':'%s','size':1,'timeInForce':'ioc'".formatted(contract, side);
+        return withFreeCash("60")
+                .client(4_500, "submit", "'key':'M','limit':'0.50'," + keys)
+                .ack(4_501, "M", "M")
+                .venue(4_502, "birch", "order", "M-1", keys + ",'price':'0.50'")
+                .done(4_503, "birch", "M-1", "rejected")
+                .report(4_504, "M", "cancelled", 0);
     }
 
     /** The trader's close rests on birch throughout, and birch records one event about it. */

@@ -3,6 +3,7 @@ package io.crossvenue.core.lead.liquidity;
 import io.crossvenue.core.gateway.VenueFunds;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.market.Book;
+import io.crossvenue.core.market.OwnOrders.Own;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.FeeSchedule;
 import io.crossvenue.core.money.Sizes;
@@ -24,56 +25,70 @@ public final class ChildCosts {
 
     /** The most of this size that the book's venue can pay for, at a price of YES. */
     public long affordable(Book book, Side side, int price, long size) {
-        VenueFunds funds = liquidity.gateway(book).funds();
-        if (!funds.limited() || micros(book, side, price, size) <= funds.freeMicros()) {
+        if (!liquidity.gateway(book).funds().limited() || covered(book, side, price, size)) {
             return size;
         }
         long step = liquidity.rules(book).sizeStep();
         long steps = 0;
         for (long more = Long.highestOneBit(size / step); more > 0; more /= 2) {
             long tried = (steps + more) * step;
-            steps += tried <= size && micros(book, side, price, tried) <= funds.freeMicros() ? more : 0;
+            steps += tried <= size && covered(book, side, price, tried) ? more : 0;
         }
         return steps * step;
     }
 
+    private boolean covered(Book book, Side side, int price, long size) {
+        VenueFunds funds = liquidity.gateway(book).funds();
+        long stakeMicros = stakeMicros(book, side, price, size);
+        return stakeMicros <= funds.stakeMaxMicros(book.listing(), side)
+                && stakeMicros - returnedMicros(book, side, size) <= funds.freeMicros();
+    }
+
     void proposed(Order order, Child child) {
         VenueFunds funds = liquidity.gateway(child).funds();
-        if (funds.limited()) {
-            funds.sending(child.id(), micros(order, child));
+        if (funds.reported() != null) {
+            funds.sending(child.id(), costMicros(order, child, child.intent().size()));
         }
     }
 
     void ended(Order order, Child child) {
         VenueFunds funds = liquidity.gateway(child).funds();
-        if (funds.limited() || child.reason().equals(VenueReport.Found.NO_FUNDS)) {
-            funds.ended(child, micros(order, child));
+        Book book = funds.limited() || child.reason().equals(VenueReport.Found.NO_FUNDS)
+                ? liquidity.bookOf(order, child)
+                : null;
+        if (book == null) {
+            return;
+        }
+        long size = child.intent().size();
+        Own own = Liquidity.ownChild(order, child);
+        funds.ended(child, costMicros(order, child, size - child.filled()));
+        if (child.reason().equals(VenueReport.Found.NO_FUNDS)) {
+            funds.rejected(child, own.side(), stakeMicros(book, own.side(), own.price(), size));
         } else {
-            funds.answered(child.id());
+            funds.filled(child, own.side(), stakeMicros(book, own.side(), own.price(), child.filled()));
         }
     }
 
-    private long micros(Order order, Child child) {
+    private long costMicros(Order order, Child child, long size) {
         Book book = liquidity.bookOf(order, child);
+        Own own = Liquidity.ownChild(order, child);
         return book == null
                 ? 0
-                : micros(
-                        book,
-                        order.terms().yesSide(),
-                        Liquidity.ownChild(order, child).price(),
-                        child.intent().size());
+                : Math.max(
+                        0, stakeMicros(book, own.side(), own.price(), size) - returnedMicros(book, own.side(), size));
     }
 
-    private long micros(Book book, Side side, int price, long size) {
+    /** The cost with the fee, if the child closes nothing. */
+    private long stakeMicros(Book book, Side side, int price, long size) {
         FeeSchedule fee = liquidity.rules(book).expectedFee();
-        long closed = Math.min(
-                size, Math.max(0, -side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue()))));
         long feeMicros = fee.feeMicros(
                 fee.taker(), Outcome.YES.price(price, book.listing().outcome()), size);
-        return Math.max(
-                0,
-                Sizes.valueMicros(side == Side.BUY ? price : Dollars.ONE - price, size)
-                        + Math.max(0, feeMicros)
-                        - Sizes.valueMicros(Dollars.ONE, closed));
+        return Sizes.valueMicros(side == Side.BUY ? price : Dollars.ONE - price, size) + Math.max(0, feeMicros);
+    }
+
+    /** Resting children may be closing the same position. Each venue has its own rule for that, so its reject decides. */
+    private long returnedMicros(Book book, Side side, long size) {
+        long closable = -side.cost(proposals.ledger().positions().onVenue(book.contract(), book.venue()));
+        return Sizes.valueMicros(Dollars.ONE, Math.min(size, Math.max(0, closable)));
     }
 }
