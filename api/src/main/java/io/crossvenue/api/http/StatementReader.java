@@ -15,18 +15,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the orders for one trader's statement: the open ones, and then those that have finished since the span's first trade.
- * It reads the trader's older orders only if the statement needs them to find a cost.
  *
  * <p>Call {@link #page} on the front's thread and pass its orders to {@link #add} on any thread, until a page has no successor.
  */
 public final class StatementReader {
     private static final int PAGE = 250;
 
-    private final Front front;
     private final String trader;
     private final int shards;
-    private Statement statement;
-    private OrdersMet met = new OrdersMet();
+    private final Statement statement;
+    private final OrdersMet met = new OrdersMet();
 
     /** Null once the planned lists have been read. */
     private @Nullable OrderList list;
@@ -56,12 +54,12 @@ public final class StatementReader {
     }
 
     private StatementReader(Front front, String trader, Span span, List<Stakes> stakes) {
-        this.front = front;
+
         this.trader = trader;
         shards = stakes.size();
         statement = new Statement(span.fromMicros, span.toMicros, stakes);
         if (span.upgraded) {
-            startOverWithAllOrders();
+            list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
         } else if (stakes.stream().anyMatch(shard -> !shard.all().isEmpty())) {
             List<Long> after = new ArrayList<>(Collections.nCopies(shards, 0L));
             span.firsts.forEach(first -> after.set(shardOf(first), first.version() - 1));
@@ -84,9 +82,7 @@ public final class StatementReader {
 
     /** The next orders. After a failure it asks for the same ones again. */
     public CompletableFuture<Front.Page> page() {
-        if (list == null && statement.needsOlderOrders()) {
-            startOverWithAllOrders();
-        }
+
         OrderList read = list;
         if (read == null) {
             return CompletableFuture.completedFuture(new Front.Page(List.of(), null));
@@ -110,12 +106,6 @@ public final class StatementReader {
 
     public List<List<String>> rows() {
         return statement.rows();
-    }
-
-    private void startOverWithAllOrders() {
-        statement = statement.ofAllOrders();
-        met = new OrdersMet();
-        list = new OrderList(at -> front.orders(trader, false, at, PAGE), Cursor.START, null);
     }
 
     private int shardOf(Order order) {

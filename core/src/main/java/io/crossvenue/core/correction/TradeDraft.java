@@ -1,7 +1,6 @@
 package io.crossvenue.core.correction;
 
 import io.crossvenue.core.Refusal;
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Execution;
@@ -10,6 +9,7 @@ import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.TradeList;
 import io.crossvenue.core.order.VenueWord;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** What an order has traded, while one command adds to it. Only this package adds corrections and a venue's words. */
@@ -73,18 +73,23 @@ public class TradeDraft {
     }
 
     public void add(Fill fill) {
-        fills = TradeList.plus(fills, fill.onto(heldOn(fill.venue())));
+        fills = TradeList.plus(fills, booked(fill));
     }
 
     void add(Correction correction) {
-        Fill trade = correction.trade();
-        corrections = TradeList.plus(
-                corrections, new Correction(correction.kind(), correction.id(), trade.onto(heldOn(trade.venue()))));
+        corrections = TradeList.plus(corrections, correction);
     }
 
-    /** What the order's trader held on the venue before this command. Null if nothing. */
-    protected @Nullable Basis heldOn(String venue) {
-        return null;
+    /** The fill with what its trader held before it. */
+    protected Fill booked(Fill fill) {
+        return fill;
+    }
+
+    /** Adds the new corrections again, each as the function gives it. Meanwhile {@link #corrections} has those before it. */
+    protected void replaceNewCorrections(UnaryOperator<Correction> change) {
+        List<Correction> added = corrections.subList(old.corrections().size(), corrections.size());
+        corrections = old.corrections();
+        added.forEach(correction -> add(change.apply(correction)));
     }
 
     public boolean corrected() {

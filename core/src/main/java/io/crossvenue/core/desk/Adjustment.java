@@ -69,7 +69,7 @@ public record Adjustment(
     }
 
     /** The id of the adjustment that it undoes, or else its own. */
-    String originalId() {
+    public String originalId() {
         return isUndo() ? id.substring(0, id.length() - UNDO.length()) : id;
     }
 

@@ -55,7 +55,10 @@ public final class ContractRules {
         }
         Desk.known("trader", desk::trader, asked.trader());
         Desk.known("venue", desk::venue, asked.venue());
-        requireContract(desk, asked.contract());
+        // A late bust can leave size in a retired contract, and only an adjustment takes that out.
+        if (desk.ends().retired(asked.contract()) == null) {
+            requireContract(desk, asked.contract());
+        }
     }
 
     private static void requireContract(Desk desk, String name) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * An immutable map from names to rows, in the order of the names. The rows lie in blocks, and an edit copies only the
  * blocks that it touches. The rest are shared, which also lets two versions be compared without reading them.
  */
-final class SortedRows<V> {
+public final class SortedRows<V> {
     private static final int BLOCK_ROWS_MAX = 128;
 
     /** None is empty. */
@@ -69,7 +69,7 @@ final class SortedRows<V> {
         }
     }
 
-    SortedRows() {
+    public SortedRows() {
         this(List.of(), 0);
     }
 
@@ -83,13 +83,12 @@ final class SortedRows<V> {
         return size;
     }
 
-    @Nullable
-    V get(String name) {
+    public @Nullable V get(String name) {
         return blocks.isEmpty() ? null : blocks.get(blockOf(name)).get(name);
     }
 
     /** A view, which costs nothing until it is read. */
-    Collection<V> values() {
+    public Collection<V> values() {
         return new AbstractCollection<>() {
             @Override
             public Iterator<V> iterator() {
@@ -120,7 +119,7 @@ final class SortedRows<V> {
     }
 
     /** A name that is given no row is removed. */
-    SortedRows<V> with(Map<String, @Nullable V> edits) {
+    public SortedRows<V> with(Map<String, @Nullable V> edits) {
         if (edits.isEmpty()) {
             return this;
         }

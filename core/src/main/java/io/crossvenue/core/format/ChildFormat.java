@@ -11,6 +11,7 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Restatement;
 import io.crossvenue.core.order.VenueWord;
 import java.util.List;
+import java.util.Objects;
 
 /** The binary forms of children and their trades. They are stored. Times are written as offsets from a base. */
 public final class ChildFormat {
@@ -24,6 +25,8 @@ public final class ChildFormat {
 
     /** Added to the code of a fill's liquidity if a {@link Basis} follows. */
     private static final int HELD = 64;
+    /** Added in its place if that has its turnover, and the overall one follows unless it is the same. */
+    private static final int BOTH_HELD = 32;
 
     private ChildFormat() {}
 
@@ -154,10 +157,26 @@ public final class ChildFormat {
         out.time(fill.atMicros(), parent.createdAtMicros()).number(parent.version() - fill.version());
         out.time(fill.venueAtMicros(), parent.createdAtMicros());
         Basis held = fill.heldBefore();
-        out.code(StoredCodes.LIQUIDITY.of(fill.liquidity()) | (held == null ? 0 : HELD));
-        if (held != null) {
+        Basis overall = fill.heldOverall();
+        boolean both = overall != null || (held != null && held.turnover() != 0);
+        out.code(StoredCodes.LIQUIDITY.of(fill.liquidity()) | (both ? BOTH_HELD : held == null ? 0 : HELD));
+        if (both) {
+            boolean same = Objects.equals(held, overall);
+            out.optional(held, ChildFormat::basis).flag(same);
+            if (!same) {
+                out.optional(overall, ChildFormat::basis);
+            }
+        } else if (held != null) {
             out.signedSize(held.size()).signed(held.micros());
         }
+    }
+
+    private static void basis(ByteWriter out, Basis basis) {
+        out.signedSize(basis.size()).signed(basis.micros()).number(basis.turnover());
+    }
+
+    private static Basis basis(ByteReader in) {
+        return new Basis(in.signedSize(), in.signed(), in.number());
     }
 
     static Fill fill(ByteReader in, List<Child> children, long base, long parentVersion) {
@@ -174,6 +193,10 @@ public final class ChildFormat {
         long version = parentVersion - in.number();
         long venueAtMicros = in.time(base);
         int code = in.code();
+        boolean both = (code & BOTH_HELD) != 0;
+        Basis held = both
+                ? in.optional(ChildFormat::basis)
+                : (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed(), 0);
         return new Fill(
                 childId,
                 execId,
@@ -184,8 +207,9 @@ public final class ChildFormat {
                 atMicros,
                 version,
                 venueAtMicros,
-                StoredCodes.LIQUIDITY.withCode(code & ~HELD),
-                (code & HELD) == 0 ? null : new Basis(in.signedSize(), in.signed()));
+                StoredCodes.LIQUIDITY.withCode(code & ~(HELD | BOTH_HELD)),
+                held,
+                !both ? null : in.flag() ? held : in.optional(ChildFormat::basis));
     }
 
     static void word(ByteWriter out, VenueWord word) {

@@ -291,7 +291,7 @@ public final class Ledger {
         return command.applyTo(this, atMicros);
     }
 
-    boolean adopt(LedgerRules next) {
+    boolean adopt(LedgerRules next, long atMicros) {
         if (rules.atLeast(next)) {
             return false;
         }
@@ -300,6 +300,9 @@ public final class Ledger {
         }
         if (next.atLeast(LedgerRules.FROM_0_5)) {
             tombstoneReplay.end();
+        }
+        if (next.atLeast(LedgerRules.FROM_0_6) && !rules.atLeast(LedgerRules.FROM_0_6)) {
+            positions.keepRecords(desk(), atMicros);
         }
         rules = next;
         return true;

@@ -3,10 +3,10 @@ package io.crossvenue.core.ledger;
 import io.crossvenue.core.ChangeDate;
 import io.crossvenue.core.correction.TradeDraft;
 import io.crossvenue.core.order.Amendment;
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Child;
 import io.crossvenue.core.order.ChildList;
 import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.GrowingList;
 import io.crossvenue.core.order.Hold;
 import io.crossvenue.core.order.Note;
@@ -16,7 +16,7 @@ import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.order.Terms;
 import io.crossvenue.core.order.Timeline;
 import io.crossvenue.core.order.Trimmed;
-import io.crossvenue.core.position.Positions;
+import io.crossvenue.core.position.HeldBefore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,11 +44,13 @@ final class OrderDraft extends TradeDraft {
     ChangeDate amendedAt;
 
     /** Null in a draft that will not be saved. */
-    private final @Nullable Positions positions;
+    private final @Nullable Ledger ledger;
+    /** Null until the first trade. */
+    private @Nullable HeldBefore held;
 
     /** Of the order's next version in this ledger. */
     OrderDraft(Ledger ledger, Order old, long atMicros) {
-        this(old, atMicros, ledger.version() + 1, ledger.positions());
+        this(old, atMicros, ledger.version() + 1, ledger);
     }
 
     /** To see what a change would do, without saving it. */
@@ -56,9 +58,9 @@ final class OrderDraft extends TradeDraft {
         this(old, 0, 0, null);
     }
 
-    private OrderDraft(Order old, long atMicros, long version, @Nullable Positions positions) {
+    private OrderDraft(Order old, long atMicros, long version, @Nullable Ledger ledger) {
         super(old, atMicros, version);
-        this.positions = positions;
+        this.ledger = ledger;
         terms = old.terms();
         amendments = old.amendments();
         amending = old.amending();
@@ -74,10 +76,15 @@ final class OrderDraft extends TradeDraft {
     }
 
     @Override
-    protected @Nullable Basis heldOn(String venue) {
-        return positions == null
-                ? null
-                : positions.of(old.key().trader(), old.key().contract()).basisOn(venue);
+    protected Fill booked(Fill fill) {
+        return ledger == null ? fill : heldIn(ledger).record(fill);
+    }
+
+    private HeldBefore heldIn(Ledger saving) {
+        if (held == null) {
+            held = saving.positions().heldBefore(old, saving.desk());
+        }
+        return held;
     }
 
     void replace(Child child) {
@@ -89,6 +96,11 @@ final class OrderDraft extends TradeDraft {
     }
 
     Order build() {
+        if (ledger != null && corrected()) {
+            // Positions book a version's corrections after all of its fills.
+            HeldBefore before = heldIn(ledger);
+            replaceNewCorrections(correction -> before.record(correction, fills(), corrections()));
+        }
         boolean settled = ChildList.allSettled(children);
         long reserved = ChildList.reserved(children);
         if (amending != null && (settled || (amending.limit() == terms.limit() && reserved <= amending.size()))) {

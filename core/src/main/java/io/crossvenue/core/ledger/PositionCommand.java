@@ -40,7 +40,8 @@ public sealed interface PositionCommand extends Command {
                         key.trader(),
                         key.contract(),
                         withOpenBuys
-                                - positions.of(key.trader(), key.contract()).open(Side.BUY));
+                                - positions.of(key.trader(), key.contract()).open(Side.BUY),
+                        ledger.desk());
             }
             if (last) {
                 positions.endCarrying();

@@ -43,7 +43,7 @@ public sealed interface ShardCommand extends Command {
     record AdoptRules(LedgerRules rules) implements ShardCommand {
         @Override
         public boolean applyTo(Ledger ledger, long atMicros) {
-            return ledger.adopt(rules);
+            return ledger.adopt(rules, atMicros);
         }
     }
 

@@ -3,7 +3,8 @@ package io.crossvenue.core.order;
 import io.crossvenue.core.Hundredths;
 
 /**
- * What a trader held of a contract on one venue, and what that had cost before fees. Both are negative for a short position.
- * It is stored.
+ * What a trader held of a contract, and what that had cost before fees. Both are negative for a short position. It is stored.
+ *
+ * @param turnover a count that rises with every close. Its rise since then tells how much of a purchase is still held.
  */
-public record Basis(@Hundredths long size, long micros) {}
+public record Basis(@Hundredths long size, long micros, long turnover) {}

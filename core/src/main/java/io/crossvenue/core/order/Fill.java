@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param atMicros when the leader heard of it
  * @param version the parent's version that first held this fill
  * @param venueAtMicros when it traded, on the venue's clock; 0 if that is not known
- * @param heldBefore what its trader held on that venue just before this version, which a statement needs. It is null if that
- *     was nothing, or if an earlier release booked the fill.
+ * @param heldBefore what its trader held on that venue just before. Releases up to 0.5.0 could leave it null.
+ * @param heldOverall the same on all venues together. It is null if such a release booked the fill, or if it counts as carried size.
  */
 public record Fill(
         String childId,
@@ -25,7 +25,8 @@ public record Fill(
         long version,
         long venueAtMicros,
         LiquidityFlag liquidity,
-        @Nullable Basis heldBefore)
+        @Nullable Basis heldBefore,
+        @Nullable Basis heldOverall)
         implements TradeList.Item {
 
     public Fill {
@@ -55,7 +56,7 @@ public record Fill(
             long version,
             long venueAtMicros,
             LiquidityFlag liquidity) {
-        this(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, null);
+        this(childId, execId, venue, price, size, feeMicros, atMicros, version, venueAtMicros, liquidity, null, null);
     }
 
     @Override
@@ -95,24 +96,24 @@ public record Fill(
                 version,
                 venueAtMicros,
                 liquidity,
-                heldBefore);
+                heldBefore,
+                heldOverall);
     }
 
     /** The same trade, as it is booked onto what its trader holds. */
-    public Fill onto(@Nullable Basis held) {
-        return Objects.equals(held, heldBefore)
-                ? this
-                : new Fill(
-                        childId,
-                        execId,
-                        venue,
-                        price,
-                        size,
-                        feeMicros,
-                        atMicros,
-                        version,
-                        venueAtMicros,
-                        liquidity,
-                        held);
+    public Fill onto(@Nullable Basis onVenue, @Nullable Basis overall) {
+        return new Fill(
+                childId,
+                execId,
+                venue,
+                price,
+                size,
+                feeMicros,
+                atMicros,
+                version,
+                venueAtMicros,
+                liquidity,
+                onVenue,
+                overall);
     }
 }

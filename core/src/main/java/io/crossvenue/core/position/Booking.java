@@ -2,13 +2,9 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Correction;
 import io.crossvenue.core.order.Fill;
-import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Terms;
-import java.util.List;
-import java.util.function.Predicate;
 
 /**
  * A fill, an adjustment or a payout, as a position counts it.
@@ -35,19 +31,6 @@ public record Booking(String venue, long size, int price, long feeMicros) {
     /** What is left of it after a bust. */
     Booking busted() {
         return new Booking(venue, 0, price, 0);
-    }
-
-    /** What stood of the trade that a correction concerns, after the order's first so many corrections. Its size is 0 if nothing did. */
-    public static Booking standing(Order order, Correction about, int corrections) {
-        Fill trade = about.trade();
-        Predicate<Fill> same =
-                fill -> fill.execId().equals(trade.execId()) && fill.childId().equals(trade.childId());
-        List<Fill> net = Correction.net(
-                order.fills().stream().filter(same).toList(),
-                order.corrections().subList(0, corrections).stream()
-                        .filter(each -> same.test(each.trade()))
-                        .toList());
-        return of(order.terms(), net.isEmpty() ? trade.with(trade.price(), 0, 0) : net.get(0));
     }
 
     /** What it brings in, after its fee. */

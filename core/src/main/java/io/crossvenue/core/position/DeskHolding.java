@@ -63,8 +63,8 @@ public record DeskHolding(long size, OpenSizes tradable, List<String> traders, R
         }
     }
 
-    DeskHolding onlyOpenOrders() {
-        return new DeskHolding(0, tradable, List.of(), totals);
+    DeskHolding tradedBy(List<String> left) {
+        return new DeskHolding(size, tradable, List.copyOf(left), totals);
     }
 
     boolean isEmpty() {

@@ -23,7 +23,7 @@ public enum Grouping {
     public List<Valuation> sum(PositionView view, Desk desk, Map<String, Long> marks) {
         Map<String, InContract> contracts = new HashMap<>();
         marks.forEach(
-                (name, mark) -> contracts.put(name, new InContract(desk.ends().resolution(name), mark)));
+                (name, mark) -> contracts.put(name, new InContract(desk.ends().lastResults(name), mark)));
         Map<String, ValuationSum> sums = new HashMap<>();
         if (this != TRADER) {
             addTotals(view, desk, contracts, sums);
@@ -117,7 +117,7 @@ public enum Grouping {
                         new TraderPosition(part.cost(), List.of(part), 0, OpenSizes.NONE));
             }
             if (position.carried() != 0) {
-                add(0, TraderPosition.NONE.plusCarried(position.carried()));
+                add(0, TraderPosition.NONE.plusCarried(position.carried()).perhapsCarriedOn(position.carriedOn()));
             }
         }
     }

@@ -2,6 +2,7 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.format.ByteReader;
 import io.crossvenue.core.format.ByteWriter;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -9,17 +10,33 @@ import org.jspecify.annotations.Nullable;
 final class PositionFormat {
     private static final int USUAL_BYTES = 128;
 
+    /**
+     * A row that begins with this has what 0.6.0 added. An earlier one begins with a size and its cost, and no size of 0 costs anything.
+     */
+    private static final byte[] WITH_RECORDS =
+            new ByteWriter(2).signedSize(0).signed(1).toBytes();
+
     private PositionFormat() {}
 
-    /** Adds the venues that the list lacks. */
-    static byte[] write(TraderPosition position, List<String> venues) {
+    /**
+     * Adds the venues that the list lacks.
+     *
+     * @param records whether to write what 0.6.0 added
+     */
+    static byte[] write(TraderPosition position, List<String> venues, boolean records) {
         ByteWriter out = new ByteWriter(USUAL_BYTES);
-        cost(out, position.cost()).number(position.parts().size());
+        if (records) {
+            for (byte mark : WITH_RECORDS) {
+                out.code(mark);
+            }
+            out.number(position.bookedMicros()).list(position.carriedOn(), ByteWriter::text);
+        }
+        cost(out, position.cost(), records).number(position.parts().size());
         for (TraderPosition.Part part : position.parts()) {
             if (!venues.contains(part.venue())) {
                 venues.add(part.venue());
             }
-            cost(out.number(venues.indexOf(part.venue())), part.cost())
+            cost(out.number(venues.indexOf(part.venue())), part.cost(), records)
                     .signed(part.cashMicros())
                     .signed(part.feesMicros());
         }
@@ -36,22 +53,37 @@ final class PositionFormat {
             return TraderPosition.NONE;
         }
         ByteReader in = new ByteReader(bytes);
+        boolean records = Arrays.mismatch(bytes, WITH_RECORDS) == WITH_RECORDS.length;
+        for (int i = 0; records && i < WITH_RECORDS.length; i++) {
+            in.code();
+        }
+        long bookedMicros = records ? in.number() : 0;
+        List<String> carriedOn = records ? in.list(ByteReader::text) : List.of();
         return new TraderPosition(
-                cost(in),
+                cost(in, records),
                 in.list(from -> new TraderPosition.Part(
-                        venues.get(from.intNumber()), cost(from), from.signed(), from.signed())),
+                        venues.get(from.intNumber()), cost(from, records), from.signed(), from.signed())),
                 in.signedSize(),
-                new OpenSizes(in.size(), in.size(), in.size(), in.size()));
+                new OpenSizes(in.size(), in.size(), in.size(), in.size()),
+                bookedMicros,
+                carriedOn);
     }
 
-    private static ByteWriter cost(ByteWriter out, Cost cost) {
-        return out.signedSize(cost.size())
+    private static ByteWriter cost(ByteWriter out, Cost cost, boolean records) {
+        out.signedSize(cost.size())
                 .signed(cost.basisMicros())
                 .number(cost.boughtMicros())
                 .number(cost.soldMicros());
+        return records ? out.size(cost.closed()).number(cost.turnover()) : out;
     }
 
-    private static Cost cost(ByteReader in) {
-        return new Cost(in.signedSize(), in.signed(), in.number(), in.number());
+    private static Cost cost(ByteReader in, boolean records) {
+        return new Cost(
+                in.signedSize(),
+                in.signed(),
+                in.number(),
+                in.number(),
+                records ? in.size() : 0,
+                records ? in.number() : 0);
     }
 }

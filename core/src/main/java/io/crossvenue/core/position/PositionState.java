@@ -1,9 +1,11 @@
 package io.crossvenue.core.position;
 
+import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -13,9 +15,35 @@ import org.jspecify.annotations.Nullable;
  * @param start null until positions are kept
  * @param venues the list by which the rows name their venues
  * @param hash of all rows and retired totals, so that replicas can compare them without reading them
+ * @param adjustments those of the desk's that the shard has booked since it began to keep records
  */
-public record PositionState(@Nullable Start start, List<String> venues, long hash, List<OfTrader> traders) {
-    public static final PositionState NONE = new PositionState(null, List.of(), 0, List.of());
+public record PositionState(
+        @Nullable Start start,
+        List<String> venues,
+        long hash,
+        List<OfTrader> traders,
+        Marks marks,
+        List<BookedAdjustment> adjustments) {
+    public static final PositionState NONE = new PositionState(null, List.of(), 0, List.of(), Marks.NONE, List.of());
+
+    public PositionState {
+        marks = Objects.requireNonNullElse(marks, Marks.NONE);
+        adjustments = Objects.requireNonNullElse(adjustments, List.of());
+    }
+
+    /**
+     * How far the books have come.
+     *
+     * @param recordsSinceMicros since when each booking records what was held before it; 0 under the rules of releases up to 0.5.0
+     * @param tradedMicros when the last fill or correction was booked
+     * @param tradedVersion and in which version
+     * @param adjustments how many have been booked
+     * @param forgottenMicros the last booking or result of any position that has been dropped with its contract's name
+     */
+    public record Marks(
+            long recordsSinceMicros, long tradedMicros, long tradedVersion, long adjustments, long forgottenMicros) {
+        static final Marks NONE = new Marks(0, 0, 0, 0, 0);
+    }
 
     /**
      * How positions began on a shard.
@@ -25,7 +53,12 @@ public record PositionState(@Nullable Start start, List<String> venues, long has
      * @param carrying those sizes have yet to be read from the archive
      */
     public record Start(int shard, int shards, long archivedThrough, boolean carrying) {
-        /** Whether the order's trades count only as carried size. */
+        /** Whether this trade of the order counts only as carried size. A correction does not once the size has been given its venue. */
+        boolean carries(Order order, Fill trade) {
+            return carries(order) && trade.heldOverall() == null;
+        }
+
+        /** Whether the order's fills count only as carried size. */
         boolean carries(Order order) {
             return order.isFinal() && order.ended().version() <= archivedThrough;
         }
@@ -53,6 +86,6 @@ public record PositionState(@Nullable Start start, List<String> venues, long has
         List<OfTrader> all = new ArrayList<>();
         new TreeMap<>(view.traders)
                 .forEach((trader, own) -> all.add(new OfTrader(trader, own.contracts(), own.rows(), own.retired())));
-        return new PositionState(start, venues, hash, all);
+        return new PositionState(start, venues, hash, all, marks, List.copyOf(view.adjustments.values()));
     }
 }

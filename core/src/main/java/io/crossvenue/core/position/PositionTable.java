@@ -1,12 +1,14 @@
 package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Resolution;
+import io.crossvenue.core.desk.SortedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a shard's positions by trader, with each contract's sums and a hash of the whole. */
@@ -27,6 +29,7 @@ final class PositionTable {
     private final Map<String, DeskHolding> contracts = new HashMap<>();
     private long hash;
     private long bytes;
+    private boolean records;
 
     // An order's fills soon follow it, so the rows that were written last are kept decoded, each in its trader's slot.
     private final byte[][] recentRows = new byte[RECENT_SLOTS][];
@@ -34,6 +37,7 @@ final class PositionTable {
 
     PositionTable(PositionState state) {
         venues = new ArrayList<>(state.venues());
+        records = state.marks().recordsSinceMicros() != 0;
         Map<String, DeskHolding.Builder> sums = new HashMap<>();
         for (PositionState.OfTrader stored : state.traders()) {
             List<String> shared = new ArrayList<>(stored.contracts().size());
@@ -58,6 +62,16 @@ final class PositionTable {
         contracts.putAll(other.contracts);
         hash = other.hash;
         bytes = other.bytes;
+        records = other.records;
+    }
+
+    /** Whether rows keep what 0.6.0 added. Earlier releases' logs replay without it. */
+    boolean keepsRecords() {
+        return records;
+    }
+
+    void keepRecords() {
+        records = true;
     }
 
     TraderPosition get(String trader, String contract) {
@@ -83,25 +97,26 @@ final class PositionTable {
         return bytes + (long) contracts.size() * RunningTotals.bytes(venues);
     }
 
-    PositionState smallParts(PositionState.@Nullable Start start) {
-        return new PositionState(start, List.copyOf(venues), hash, List.of());
+    PositionState smallParts(PositionState.@Nullable Start start, PositionState.Marks marks) {
+        return new PositionState(start, List.copyOf(venues), hash, List.of(), marks, List.of());
     }
 
     /** Of one trader, or of all if the name is empty. */
-    PositionView view(String trader) {
+    PositionView view(String trader, SortedRows<BookedAdjustment> adjustments) {
         Portfolio own = traders.get(trader);
         return new PositionView(
                 venues,
                 trader.isEmpty() ? traders : own == null ? Map.of() : Map.of(trader, own),
-                trader.isEmpty() ? contracts : Map.of());
+                trader.isEmpty() ? contracts : Map.of(),
+                adjustments);
     }
 
     void change(String trader, String contract, UnaryOperator<TraderPosition> change) {
         Portfolio own = changeable(trader);
         byte[] old = own.get(contract);
         TraderPosition was = read(trader, old);
-        TraderPosition now = change.apply(was);
-        byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues);
+        TraderPosition now = records ? change.apply(was) : change.apply(was).withoutRecords();
+        byte[] row = now.isEmpty() ? null : PositionFormat.write(now, venues, records);
         own.put(contract, row);
         recentRows[slotOf(trader)] = row;
         recent[slotOf(trader)] = now;
@@ -110,18 +125,52 @@ final class PositionTable {
         sum(trader, contract, was, now);
     }
 
-    /** Moves what each trader made in the contract into that trader's lasting total. */
+    /** Moves what each trader made in the contract into that trader's lasting total. A position with unpaid size stays. */
     void retire(String contract, Resolution results) {
         String keptAs = RETIRED + contract;
+        List<String> unpaid = new ArrayList<>();
         for (String trader : in(contract).traders()) {
             TraderPosition last = get(trader, contract);
-            change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
-            RetiredTotal made = RetiredTotal.of(Valuation.of(contract, last, results, Valuation.NO_MARK));
-            changeable(trader).retire(made);
-            hash += hashOf(trader, made);
-            change(trader, contract, TraderPosition::onlyOpenOrders);
+            Valuation figures = Valuation.of(contract, last, results, Valuation.NO_MARK);
+            if (records && figures.unpaid().isPresent()) {
+                unpaid.add(trader);
+            } else {
+                change(trader, keptAs, kept -> kept.hasTraded() ? kept : last);
+                addToTotal(trader, RetiredTotal.of(figures));
+                change(trader, contract, TraderPosition::onlyOpenOrders);
+            }
         }
-        keep(contract, in(contract).onlyOpenOrders());
+        keep(contract, in(contract).tradedBy(unpaid));
+    }
+
+    /** Takes the trader's retired position, if there is one, back out of the lasting total. */
+    void revive(String trader, String contract, Resolution results) {
+        String keptAs = RETIRED + contract;
+        TraderPosition kept = get(trader, keptAs);
+        if (kept.hasTraded()) {
+            addToTotal(
+                    trader,
+                    RetiredTotal.of(Valuation.of(contract, kept, results, Valuation.NO_MARK))
+                            .negated());
+            change(trader, contract, kept::withOrdersOf);
+            change(trader, keptAs, gone -> TraderPosition.NONE);
+            keep(
+                    keptAs,
+                    in(keptAs)
+                            .tradedBy(in(keptAs).traders().stream()
+                                    .filter(other -> !other.equals(trader))
+                                    .toList()));
+        }
+    }
+
+    private void addToTotal(String trader, RetiredTotal made) {
+        changeable(trader).retire(made);
+        hash += hashOf(trader, made);
+    }
+
+    /** The positions that have retired with the contract. */
+    Stream<TraderPosition> retiredIn(String contract) {
+        return in(RETIRED + contract).traders().stream().map(trader -> get(trader, RETIRED + contract));
     }
 
     void changeRetired(String trader, String contract, UnaryOperator<TraderPosition> change) {

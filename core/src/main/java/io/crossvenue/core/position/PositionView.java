@@ -1,6 +1,7 @@
 package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.desk.SortedRows;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class PositionView {
     final List<String> venues;
     final Map<String, Portfolio> traders;
+    final SortedRows<BookedAdjustment> adjustments;
 
     /** In a view of all traders, each contract's totals. Two lists are quicker to copy than a map. */
     final List<String> contractNames;
@@ -23,7 +25,12 @@ public final class PositionView {
         void visit(String trader, C contract, TraderPosition position);
     }
 
-    PositionView(List<String> venues, Map<String, Portfolio> traders, Map<String, DeskHolding> contracts) {
+    PositionView(
+            List<String> venues,
+            Map<String, Portfolio> traders,
+            Map<String, DeskHolding> contracts,
+            SortedRows<BookedAdjustment> adjustments) {
+        this.adjustments = adjustments;
         contractNames = new ArrayList<>(contracts.keySet());
         holdings = new ArrayList<>(contracts.values());
         this.venues = List.copyOf(venues);
@@ -67,8 +74,8 @@ public final class PositionView {
         List<VenueStake> stakes = new ArrayList<>();
         forEach(
                 name -> name,
-                (trader, name, position) ->
-                        stakes.addAll(VenueStake.of(trader, name.replace(PositionTable.RETIRED, ""), position, desk)));
+                (trader, name, position) -> stakes.addAll(
+                        VenueStake.of(trader, name.replace(PositionTable.RETIRED, ""), position, desk, adjustments)));
         return stakes;
     }
 

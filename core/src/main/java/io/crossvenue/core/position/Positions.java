@@ -2,52 +2,137 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.Resolution;
-import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Correction;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.desk.SortedRows;
+import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.order.Fill;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderIds;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The part of a ledger that books every trade into its trader's position. Positions outlive the orders that made them, and
- * stay until their contracts retire.
+ * stay until they have been paid or closed and their contracts retire.
  *
  * <p>Releases before 0.5.0 kept only a net size, in the archive. A shard that comes from one <b>carries</b> those sizes over once.
  */
 public final class Positions {
+    /** A leader's time is taken to be behind its forerunner's by no more than this. A later booking was dated by wrong clocks. */
+    private static final long STEP_BACK_MICROS_MAX = 10_000_000;
+
     private final PositionTable table;
     private PositionState.@Nullable Start start;
+    private SortedRows<BookedAdjustment> adjustments;
+
+    // See PositionState.Marks.
+    private long recordsSinceMicros;
+    private long tradedMicros;
+    private long tradedVersion;
+    private long adjustmentCount;
+    private long forgottenMicros;
 
     public Positions(PositionState state) {
-        table = new PositionTable(state);
-        start = state.start();
+        this(
+                state,
+                new PositionTable(state),
+                new SortedRows<BookedAdjustment>()
+                        .with(new HashMap<String, @Nullable BookedAdjustment>(state.adjustments().stream()
+                                .collect(Collectors.toMap(BookedAdjustment::id, each -> each)))));
     }
 
     /** A quick copy. */
     public Positions(Positions other) {
-        table = new PositionTable(other.table);
-        start = other.start;
+        this(other.smallParts(), new PositionTable(other.table), other.adjustments);
+    }
+
+    private Positions(PositionState state, PositionTable table, SortedRows<BookedAdjustment> adjustments) {
+        this.table = table;
+        this.adjustments = adjustments;
+        start = state.start();
+        recordsSinceMicros = state.marks().recordsSinceMicros();
+        tradedMicros = state.marks().tradedMicros();
+        tradedVersion = state.marks().tradedVersion();
+        adjustmentCount = state.marks().adjustments();
+        forgottenMicros = state.marks().forgottenMicros();
     }
 
     /** The state without its rows, which {@link PositionState#with} adds. */
     public PositionState smallParts() {
-        return table.smallParts(start);
+        return table.smallParts(start, marks());
+    }
+
+    public PositionState.Marks marks() {
+        return new PositionState.Marks(
+                recordsSinceMicros, tradedMicros, tradedVersion, adjustmentCount, forgottenMicros);
+    }
+
+    /** From now on each booking records what was held before it, and no unpaid size retires. */
+    public void keepRecords(Desk desk, long atMicros) {
+        recordsSinceMicros = Math.max(1, atMicros);
+        table.keepRecords();
+        for (String contract : contracts()) {
+            if (in(contract).totals().anyCarried()) {
+                in(contract)
+                        .traders()
+                        .forEach(trader ->
+                                carry(trader, contract, of(trader, contract).size(), desk));
+            }
+        }
+    }
+
+    /** This time, or that of the last trade if it is a little later. Statements need trades to be dated in their order. */
+    public long inOrder(long nowMicros) {
+        return tradedMicros - nowMicros > STEP_BACK_MICROS_MAX ? nowMicros : Math.max(nowMicros, tradedMicros);
     }
 
     /** Of one trader, or of all if the name is empty. */
     public PositionView view(String trader) {
-        return table.view(trader);
+        return table.view(trader, adjustments);
+    }
+
+    /** For the trades that the order is about to gain. */
+    public HeldBefore heldBefore(Order order, Desk desk) {
+        String trader = order.key().trader();
+        String contract = order.key().contract();
+        TraderPosition held = of(trader, contract);
+        boolean retired = table.keepsRecords() && !held.hasTraded() && desk.contract(contract) == null;
+        return new HeldBefore(
+                order.terms(),
+                retired ? of(trader, PositionTable.RETIRED + contract) : held,
+                venue -> table.keepsRecords()
+                        && start != null
+                        && (!archived(order)
+                                || placedOn(venue, desk.adjustments().of(trader, contract))));
+    }
+
+    /** Whether carried size has been given this venue. */
+    private static boolean placedOn(String venue, List<Adjustment> booked) {
+        return booked.stream()
+                        .filter(each -> each.carried() && each.venue().equals(venue))
+                        .mapToLong(Adjustment::size)
+                        .sum()
+                != 0;
+    }
+
+    /** No position that retired with the contract has a later booking or result. */
+    public long lastChangeMicros(Retired contract) {
+        return table.retiredIn(contract.contract())
+                .mapToLong(TraderPosition::bookedMicros)
+                .reduce(Math.max(contract.atMicros(), contract.results().lastMicros()), Math::max);
     }
 
     public TraderPosition of(String trader, String contract) {
@@ -96,13 +181,8 @@ public final class Positions {
     public Optional<String> unpaid(String contract, Resolution results) {
         requireComplete();
         for (String trader : in(contract).traders()) {
-            Valuation held = Valuation.of(contract, of(trader, contract), results, Valuation.NO_MARK);
-            Optional<String> part = held.size() != 0
-                    ? Optional.of(Sizes.text(held.size()))
-                    : held.byVenue().entrySet().stream()
-                            .filter(each -> each.getValue() != 0)
-                            .map(each -> Sizes.text(each.getValue()) + " on " + each.getKey())
-                            .findFirst();
+            Optional<String> part = Valuation.of(contract, of(trader, contract), results, Valuation.NO_MARK)
+                    .unpaid();
             if (part.isPresent()) {
                 return Optional.of(trader + " holds " + part.get());
             }
@@ -117,6 +197,7 @@ public final class Positions {
         }
         start = from;
         desk.adjustments().all().forEach(adjustment -> adjust(adjustment, 1, desk));
+        adjustments = new SortedRows<>(); // Their places among the orders' trades are not known.
         inMemory.get()
                 .forEach(order -> book(
                         order, TraderPosition.unfilled(order), archived(order) ? from.archivedThrough() : 0, desk));
@@ -124,8 +205,19 @@ public final class Positions {
     }
 
     /** The trader holds this much in all. What the bookings do not explain is carried. */
-    public void carry(String trader, String contract, long size) {
-        table.change(trader, contract, position -> position.plusCarried(size - position.size()));
+    public void carry(String trader, String contract, long size, Desk desk) {
+        table.change(trader, contract, position -> plusCarried(position, size - position.size(), contract, desk));
+    }
+
+    private static TraderPosition plusCarried(TraderPosition position, long size, String name, Desk desk) {
+        Contract contract = desk.contract(name);
+        TraderPosition next = position.plusCarried(size);
+        return contract == null || next.carried() == 0
+                ? next
+                : next.perhapsCarriedOn(desk.venues().stream()
+                        .map(VenueTerms::name)
+                        .filter(venue -> contract.on(venue) != null)
+                        .toList());
     }
 
     public void endCarrying() {
@@ -144,15 +236,18 @@ public final class Positions {
         }
     }
 
-    /** Books new adjustments, and retires the positions in the contracts that have left the desk. */
+    /** Books new adjustments, and retires the positions in the contracts that have left the desk.  */
     public void deskChanged(Desk before, Desk next, List<String> retired) {
-        next.ends().freedSince(before.ends()).forEach(table::forgetRetired);
+        next.ends().freedSince(before.ends()).forEach(name -> forget(name, before));
         // Adjustments also go when a retired name is freed, and by then they are part of a lasting total.
         List<Adjustment> gone = new ArrayList<>(before.adjustments().notIn(next.adjustments()));
         Collections.reverse(gone);
         gone.stream()
                 .filter(lost -> before.contract(lost.contract()) != null && next.contract(lost.contract()) != null)
                 .forEach(lost -> adjust(lost, -1, next));
+        Map<String, @Nullable BookedAdjustment> dropped = new HashMap<>();
+        gone.forEach(each -> dropped.put(each.id(), null));
+        adjustments = adjustments.with(dropped);
         next.adjustments().notIn(before.adjustments()).forEach(added -> adjust(added, 1, next));
         retired.forEach(contract -> retireIfGone(contract, next));
     }
@@ -164,63 +259,104 @@ public final class Positions {
                 firstAfter(order.corrections(), each -> each.trade().version(), bookedThrough);
         boolean traded = firstFill < order.fills().size()
                 || firstCorrection < order.corrections().size();
-        if (opened != 0 || traded) {
-            change(
-                    order.key().trader(),
-                    order.key().contract(),
-                    desk,
-                    position -> archived(order)
-                            ? position.plusCarried(order.netYesSince(bookedThrough))
-                            : withTrades(position.plusOpen(order.terms(), opened), order, firstFill, firstCorrection));
-        }
+        String trader = order.key().trader();
+        String contract = order.key().contract();
         if (traded) {
-            retireIfGone(order.key().contract(), desk);
+            trade(
+                    trader,
+                    contract,
+                    desk,
+                    position -> withTrades(
+                            position.plusOpen(order.terms(), opened), order, firstFill, firstCorrection, desk));
+        } else if (opened != 0) {
+            change(trader, contract, desk, position -> position.plusOpen(order.terms(), opened));
         }
     }
 
-    private static TraderPosition withTrades(TraderPosition before, Order order, int firstFill, int firstCorrection) {
+    private TraderPosition withTrades(
+            TraderPosition before, Order order, int firstFill, int firstCorrection, Desk desk) {
         TraderPosition position = before;
         for (int i = firstFill; i < order.fills().size(); i++) {
-            position = position.plus(Booking.of(order.terms(), order.fills().get(i)));
+            Fill fill = order.fills().get(i);
+            position = withTrade(position, order, fill, Posting.of(Booking.of(order.terms(), fill)), desk);
         }
         for (int i = firstCorrection; i < order.corrections().size(); i++) {
-            Correction correction = order.corrections().get(i);
-            position = position.corrected(
-                    Booking.standing(order, correction, i), Booking.standing(order, correction, i + 1));
+            position = withTrade(position, order, order.corrections().get(i).trade(), Posting.of(order, i), desk);
         }
         return position;
     }
 
+    private TraderPosition withTrade(TraderPosition position, Order order, Fill trade, Posting posting, Desk desk) {
+        if (table.keepsRecords() && trade.version() >= tradedVersion) {
+            tradedMicros = trade.atMicros();
+            tradedVersion = trade.version();
+        }
+        boolean carried = start != null && start.carries(order, trade);
+        return (carried ? plusCarried(position, posting.size(), order.key().contract(), desk) : position.after(posting))
+                .bookedAt(trade.atMicros());
+    }
+
     /** Books an adjustment of this shard's, or takes it back if the sign is negative. */
     private void adjust(Adjustment adjustment, int sign, Desk desk) {
-        if (start != null && OrderIds.shardOfContract(adjustment.contract(), start.shards()) == start.shard()) {
-            Booking trade = Booking.of(adjustment);
-            boolean adds = (sign > 0) != adjustment.isUndo();
-            change(
-                    adjustment.trader(),
-                    adjustment.contract(),
-                    desk,
-                    position -> (adds ? position.plus(trade) : position.corrected(trade, trade.busted()))
-                            .plusCarried(adjustment.carried() ? -sign * adjustment.size() : 0));
-            retireIfGone(adjustment.contract(), desk);
+        if (start == null || OrderIds.shardOfContract(adjustment.contract(), start.shards()) != start.shard()) {
+            return;
         }
+        Booking trade = Booking.of(adjustment);
+        Posting posting = (sign > 0) != adjustment.isUndo()
+                ? Posting.of(trade)
+                : Posting.undoing(trade, adjustments.get(adjustment.originalId()));
+        trade(adjustment.trader(), adjustment.contract(), desk, position -> {
+            if (sign > 0 && table.keepsRecords()) {
+                adjustments = adjustments.with(Collections.singletonMap(
+                        adjustment.id(),
+                        new BookedAdjustment(
+                                adjustment.id(),
+                                tradedVersion,
+                                ++adjustmentCount,
+                                position.costOn(trade.venue()).basis(),
+                                position.cost().basis())));
+            }
+            return plusCarried(
+                            position.after(posting),
+                            adjustment.carried() ? -sign * adjustment.size() : 0,
+                            adjustment.contract(),
+                            desk)
+                    .bookedAt(adjustment.atMicros());
+        });
+    }
+
+    /** A position that has retired comes back for the trade, and retires again unless that leaves it with unpaid size. */
+    private void trade(String trader, String contract, Desk desk, UnaryOperator<TraderPosition> change) {
+        if (table.keepsRecords() && desk.contract(contract) == null) {
+            table.revive(trader, contract, desk.ends().lastResults(contract));
+        }
+        change(trader, contract, desk, change);
+        retireIfGone(contract, desk);
     }
 
     private void change(String trader, String contract, Desk desk, UnaryOperator<TraderPosition> change) {
         table.change(trader, contract, change);
-        if (desk.contract(contract) == null) {
+        if (!table.keepsRecords() && desk.contract(contract) == null) {
             table.changeRetired(trader, contract, change);
         }
     }
 
-    /** A trade that is booked or busted after its contract has retired goes straight into the lasting total. */
     private void retireIfGone(String contract, Desk desk) {
         if (desk.contract(contract) == null) {
             table.retire(contract, desk.ends().lastResults(contract));
             if (desk.ends().retired(contract) == null) {
-                table.forgetRetired(contract);
+                forget(contract, desk);
             }
         }
+    }
+
+    /** @param desk the last that had the name, if any did */
+    private void forget(String contract, Desk desk) {
+        if (table.keepsRecords() && table.retiredIn(contract).findAny().isPresent()) {
+            Retired retired = Objects.requireNonNullElse(desk.ends().retired(contract), new Retired(contract, 0));
+            forgottenMicros = Math.max(forgottenMicros, lastChangeMicros(retired));
+        }
+        table.forgetRetired(contract);
     }
 
     private boolean archived(Order order) {

@@ -14,6 +14,10 @@ public record RetiredTotal(long cashMicros, long feesMicros, long realizedMicros
         return new RetiredTotal(last.cashMicros(), last.feesMicros(), known ? last.cashMicros() : 0, known ? 0 : 1);
     }
 
+    RetiredTotal negated() {
+        return new RetiredTotal(-cashMicros, -feesMicros, -realizedMicros, -uncosted);
+    }
+
     public RetiredTotal plus(RetiredTotal other) {
         return new RetiredTotal(
                 cashMicros + other.cashMicros,

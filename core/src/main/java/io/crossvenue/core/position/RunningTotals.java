@@ -55,6 +55,10 @@ final class RunningTotals {
         }
     }
 
+    boolean anyCarried() {
+        return cells[CARRYING] > 0;
+    }
+
     /** The venue is given by its place in the list, or as -1 if it has none. */
     long sizeOn(int venue) {
         return venue >= 0 && lineOf(venue) < cells.length ? cells[lineOf(venue) + SIZE] : 0;
@@ -105,7 +109,7 @@ final class RunningTotals {
     }
 
     private Cost cost(int line, boolean paid) {
-        return paid ? Cost.NONE : new Cost(cells[line + SIZE], cells[line + BASIS], 0, 0);
+        return paid ? Cost.NONE : new Cost(cells[line + SIZE], cells[line + BASIS]);
     }
 
     private static void add(long[] draft, int line, Cost cost, int sign) {

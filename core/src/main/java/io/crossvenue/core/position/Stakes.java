@@ -7,6 +7,5 @@ import java.util.List;
  *
  * @param version they count the shard's trades through this one
  * @param start tells which orders they count only as carried size
- * @param keptSinceMicros every order that has traded since then is still kept
  */
-public record Stakes(List<VenueStake> all, long version, PositionState.Start start, long keptSinceMicros) {}
+public record Stakes(List<VenueStake> all, long version, PositionState.Start start) {}

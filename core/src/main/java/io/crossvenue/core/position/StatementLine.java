@@ -3,128 +3,110 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Adjustment;
 import io.crossvenue.core.money.Dollars;
 import io.crossvenue.core.money.Sizes;
-import io.crossvenue.core.order.Basis;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** One trader's span of time in one contract on one venue. It starts from the stake as it is now, and takes off what was booked since. */
 final class StatementLine {
-    private final long fromMicros;
-    private final long toMicros;
     private final VenueStake stake;
-    private final long keptSinceMicros;
+    private final SpanEdge opening;
+    private final SpanEdge closing;
 
-    /** Null unless it keeps all trades, to book them again. */
-    private @Nullable List<CostHistory.Entry> entries;
-
-    // The first that was booked since each end of the span. What was held before it is what was held at that time.
-    private CostHistory.@Nullable Entry afterOpening;
-    private CostHistory.@Nullable Entry afterClosing;
-
-    private long opening;
-    private long closing;
     private long trades;
     private long bought;
     private long sold;
     private long feesMicros;
     private long tradeCashMicros;
 
-    StatementLine(long fromMicros, long toMicros, VenueStake stake, long keptSinceMicros, boolean keepsTrades) {
-        this.fromMicros = fromMicros;
-        this.toMicros = toMicros;
+    StatementLine(long fromMicros, long toMicros, VenueStake stake) {
         this.stake = stake;
-        this.keptSinceMicros = keptSinceMicros;
-        entries = keepsTrades && stake.costed() ? new ArrayList<>() : null;
-        opening = stake.cost().size();
-        closing = opening;
+        opening = new SpanEdge(fromMicros, stake);
+        closing = new SpanEdge(toMicros, stake);
+        Map<String, BookedAdjustment> records =
+                stake.records().stream().collect(Collectors.toMap(BookedAdjustment::id, each -> each));
         for (Adjustment each : stake.adjustments()) {
             Booking booked = Booking.of(each);
-            Booking trade = stake.venue().isEmpty() ? new Booking("", -booked.size(), 0, 0) : booked;
+            // Giving carried size a venue moves no money, so the row with no venue takes back what the venue's row
+            // counts.
+            Booking trade = stake.venue().isEmpty()
+                    ? new Booking("", -booked.size(), booked.price(), -booked.feeMicros())
+                    : booked;
+            Posting posting =
+                    each.isUndo() ? Posting.undoing(trade, records.get(each.originalId())) : Posting.of(trade);
+            BookedAdjustment place = records.get(each.id());
             add(
-                    each.isUndo()
-                            ? new CostHistory.Entry(each.atMicros(), 0, trade, trade.busted(), null)
-                            : new CostHistory.Entry(each.atMicros(), 0, null, trade, null));
+                    place == null
+                            ? new SpanEdge.Entry(each.atMicros(), SpanEdge.Entry.UNPLACED, 0, posting, null)
+                            : new SpanEdge.Entry(
+                                    each.atMicros(), place.afterVersion(), place.number(), posting, place.onVenue()));
         }
     }
 
     /**
      * Call it for all that the stake counts. A correction counts when it was booked, so a bust of an earlier day's purchase is
-     * a negative one. Returns whether it keeps the entry.
+     * a negative one.
      */
-    boolean add(CostHistory.Entry entry) {
-        if (entry.atMicros() >= fromMicros) {
-            opening -= entry.size();
-            afterOpening = earlier(afterOpening, entry);
-        }
-        if (entry.atMicros() >= toMicros) {
-            closing -= entry.size();
-            afterClosing = earlier(afterClosing, entry);
-        }
-        if (entry.atMicros() >= fromMicros && entry.atMicros() < toMicros) {
-            count(entry.now(), 1);
-            if (entry.was() == null) {
+    void add(SpanEdge.Entry entry) {
+        opening.hear(entry);
+        closing.hear(entry);
+        if (entry.atMicros() >= opening.micros && entry.atMicros() < closing.micros) {
+            Booking was = entry.posting().was();
+            count(entry.posting().now(), 1);
+            if (was == null) {
                 trades++;
             } else {
-                count(entry.was(), -1);
+                count(was, -1);
             }
         }
-        return entries != null && entries.add(entry);
     }
 
-    /** Returns how many trades that frees. */
-    int forgetCosts() {
-        int freed = entries == null ? 0 : entries.size() - stake.adjustments().size();
-        entries = null;
-        return freed;
+    /** Whether it ends with size, paid out or not. */
+    boolean endsWithSize() {
+        return closing.size() != 0;
     }
 
-    /** Whether it shows a cost that only older trades can tell. */
-    boolean lacksCost() {
-        return stake.costed()
-                && isActive()
-                && (recordedCost(fromMicros, opening, afterOpening).isEmpty()
-                        || recordedCost(toMicros, closing, afterClosing).isEmpty());
-    }
-
-    /** Whether anything was held or booked in the span. */
+    /** Whether any cell is other than 0. The cash, cost and profit are 0 if these are. */
     boolean isActive() {
-        return heldAt(fromMicros, opening) != 0
-                || trades != 0
-                || bought != 0
-                || sold != 0
-                || tradeCashMicros != 0
-                || feesMicros != 0
-                || payoutsMicros() != 0;
+        return LongStream.of(
+                        opening.held(),
+                        trades,
+                        bought,
+                        sold,
+                        feesMicros,
+                        payoutsMicros(),
+                        tradeCashMicros,
+                        closing.held())
+                .anyMatch(cell -> cell != 0);
     }
 
     /**
      * The contract, venue, opening position, trades, bought, sold, fees, payouts, cash, closing position, its cost, and the
      * profit realized in the span. The last two are empty if a cost is not known.
+     *
+     * @param costed whether the whole position's cost was known at the span's end
      */
-    List<String> cells() {
-        OptionalLong openingCost = recordedCost(fromMicros, opening, afterOpening);
-        OptionalLong closingCost = recordedCost(toMicros, closing, afterClosing);
-        if (entries != null && lacksCost()) {
-            CostHistory costs = new CostHistory(stake, entries, keptSinceMicros);
-            openingCost = openingCost.isPresent() ? openingCost : costs.basisBefore(fromMicros);
-            closingCost = closingCost.isPresent() ? closingCost : costs.basisBefore(toMicros);
-        }
+    List<String> cells(boolean costed) {
+        OptionalLong openingCost = opening.costMicros();
+        OptionalLong closingCost = closing.costMicros();
         long cashMicros = tradeCashMicros + payoutsMicros();
         return List.of(
                 stake.contract(),
                 stake.venue(),
-                Sizes.text(heldAt(fromMicros, opening)),
+                Sizes.text(opening.held()),
                 Long.toString(trades),
                 Sizes.text(bought),
                 Sizes.text(sold),
                 Dollars.moneyText(feesMicros),
                 Dollars.moneyText(payoutsMicros()),
                 Dollars.moneyText(cashMicros),
-                Sizes.text(heldAt(toMicros, closing)),
-                closingCost.isPresent() ? Dollars.moneyText(closingCost.getAsLong()) : "",
-                stake.costed() && openingCost.isPresent() && closingCost.isPresent()
+                Sizes.text(closing.held()),
+                closingCost.isPresent() && (costed || closing.held() == 0)
+                        ? Dollars.moneyText(closingCost.getAsLong())
+                        : "",
+                costed && openingCost.isPresent() && closingCost.isPresent()
                         ? Dollars.moneyText(cashMicros + closingCost.getAsLong() - openingCost.getAsLong())
                         : "");
     }
@@ -136,30 +118,7 @@ final class StatementLine {
         tradeCashMicros += sign * trade.cashMicros();
     }
 
-    /** The sizes differ if trades were not booked in the order of their times, and then the record is of another moment. */
-    private OptionalLong recordedCost(long micros, long size, CostHistory.@Nullable Entry next) {
-        if (heldAt(micros, size) == 0) {
-            return OptionalLong.of(0);
-        }
-        Basis held = next == null ? new Basis(stake.cost().size(), stake.cost().basisMicros()) : next.heldBefore();
-        return stake.costed() && held != null && held.size() == size
-                ? OptionalLong.of(held.micros())
-                : OptionalLong.empty();
-    }
-
-    private static CostHistory.Entry earlier(CostHistory.@Nullable Entry known, CostHistory.Entry entry) {
-        return known != null && CostHistory.Entry.IN_TIME.compare(known, entry) <= 0 ? known : entry;
-    }
-
     private long payoutsMicros() {
-        return paidBy(toMicros, closing) - paidBy(fromMicros, opening);
-    }
-
-    private long heldAt(long micros, long size) {
-        return stake.payoutBefore(micros).isEmpty() ? size : 0;
-    }
-
-    private long paidBy(long micros, long size) {
-        return Sizes.valueMicros(stake.payoutBefore(micros).orElse(0), size);
+        return closing.paidMicros() - opening.paidMicros();
     }
 }

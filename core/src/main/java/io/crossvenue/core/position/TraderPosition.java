@@ -2,13 +2,11 @@ package io.crossvenue.core.position;
 
 import io.crossvenue.core.desk.Payout;
 import io.crossvenue.core.desk.Resolution;
-import io.crossvenue.core.order.Basis;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Side;
 import io.crossvenue.core.order.Terms;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,9 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param parts one for each venue on which it has traded
  * @param carried size from before positions were kept, whose venue and cost are unknown
  * @param ordered the unfilled size of its open orders, whether or not they could trade all of it
+ * @param bookedMicros the latest time of any of its bookings; 0 if a release up to 0.5.0 made them all
+ * @param carriedOn the venues that may hold the carried size
  */
-public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSizes ordered) {
+public record TraderPosition(
+        Cost cost, List<Part> parts, long carried, OpenSizes ordered, long bookedMicros, List<String> carriedOn) {
     static final TraderPosition NONE = new TraderPosition(Cost.NONE, List.of(), 0, OpenSizes.NONE);
+
+    TraderPosition(Cost cost, List<Part> parts, long carried, OpenSizes ordered) {
+        this(cost, parts, carried, ordered, 0, List.of());
+    }
 
     /** One venue's share. Its cash is what was received there, less what was paid and the fees. */
     public record Part(String venue, Cost cost, long cashMicros, long feesMicros) {}
@@ -29,14 +34,13 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSize
         return cost.size() + carried;
     }
 
-    /** Null if it holds nothing there. */
-    public @Nullable Basis basisOn(String venue) {
+    Cost costOn(String venue) {
         for (Part part : parts) {
-            if (part.venue.equals(venue) && part.cost.size() != 0) {
-                return new Basis(part.cost.size(), part.cost.basisMicros());
+            if (part.venue.equals(venue)) {
+                return part.cost;
             }
         }
-        return null;
+        return Cost.NONE;
     }
 
     public long open(Side side) {
@@ -90,33 +94,52 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSize
     }
 
     TraderPosition plus(Booking trade) {
-        return change(
-                trade.venue(), held -> held.trade(trade.size(), trade.price()), trade.cashMicros(), trade.feeMicros());
-    }
-
-    /** A trade that has been booked now has other figures. */
-    TraderPosition corrected(Booking was, Booking now) {
-        return change(
-                now.venue(),
-                held -> held.corrected(was, now),
-                now.cashMicros() - was.cashMicros(),
-                now.feeMicros() - was.feeMicros());
+        return after(Posting.of(trade));
     }
 
     /** With so much more of an order that has these terms. */
     public TraderPosition plusOpen(Terms terms, long size) {
-        return new TraderPosition(cost, parts, carried, ordered.plus(OpenSizes.of(terms, size), 1));
+        return new TraderPosition(
+                cost, parts, carried, ordered.plus(OpenSizes.of(terms, size), 1), bookedMicros, carriedOn);
     }
 
     TraderPosition plusCarried(long size) {
-        return new TraderPosition(cost, parts, carried + size, ordered);
+        return new TraderPosition(cost, parts, carried + size, ordered, bookedMicros, carriedOn);
+    }
+
+    /** Its carried size may be on these venues, unless it has been told before. */
+    TraderPosition perhapsCarriedOn(List<String> venues) {
+        return carried == 0 || !carriedOn.isEmpty()
+                ? this
+                : new TraderPosition(cost, parts, carried, ordered, bookedMicros, venues);
+    }
+
+    TraderPosition bookedAt(long micros) {
+        return new TraderPosition(cost, parts, carried, ordered, Math.max(bookedMicros, micros), carriedOn);
+    }
+
+    /** With the other's open orders in place of its own. */
+    TraderPosition withOrdersOf(TraderPosition other) {
+        return new TraderPosition(cost, parts, carried, other.ordered, bookedMicros, carriedOn);
+    }
+
+    /** As releases up to 0.5.0 kept it. */
+    TraderPosition withoutRecords() {
+        return new TraderPosition(
+                cost.withoutRecords(),
+                parts.stream()
+                        .map(part -> new Part(part.venue, part.cost.withoutRecords(), part.cashMicros, part.feesMicros))
+                        .toList(),
+                carried,
+                ordered);
     }
 
     TraderPosition onlyOpenOrders() {
-        return new TraderPosition(Cost.NONE, List.of(), 0, ordered);
+        return NONE.withOrdersOf(this);
     }
 
-    private TraderPosition change(String venue, UnaryOperator<Cost> change, long cashMicros, long feeMicros) {
+    TraderPosition after(Posting posting) {
+        String venue = posting.now().venue();
         List<Part> next = new ArrayList<>(parts);
         int place = 0;
         while (place < next.size() && !next.get(place).venue.equals(venue)) {
@@ -128,7 +151,12 @@ public record TraderPosition(Cost cost, List<Part> parts, long carried, OpenSize
         Part old = next.get(place);
         next.set(
                 place,
-                new Part(venue, change.apply(old.cost), old.cashMicros + cashMicros, old.feesMicros + feeMicros));
-        return new TraderPosition(change.apply(cost), next, carried, ordered);
+                new Part(
+                        venue,
+                        posting.applyTo(old.cost, Posting.Lot::onVenue),
+                        old.cashMicros + posting.cashMicros(),
+                        old.feesMicros + posting.feeMicros()));
+        return new TraderPosition(
+                posting.applyTo(cost, Posting.Lot::overall), next, carried, ordered, bookedMicros, carriedOn);
     }
 }

@@ -3,6 +3,7 @@ package io.crossvenue.core.position;
 import io.crossvenue.core.desk.Resolution;
 import io.crossvenue.core.money.Sizes;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -42,6 +43,16 @@ public record Valuation(
         ValuationSum sum = new ValuationSum();
         sum.add(position, results, markMicros);
         return sum.figures(contract);
+    }
+
+    /** Names some size that is still held, in all or on one venue. Empty if there is none. */
+    Optional<String> unpaid() {
+        return size != 0
+                ? Optional.of(Sizes.text(size))
+                : byVenue.entrySet().stream()
+                        .filter(each -> each.getValue() != 0)
+                        .map(each -> Sizes.text(each.getValue()) + " on " + each.getKey())
+                        .findFirst();
     }
 
     /** What a contract cost before fees. Empty if nothing is held, or if some has no known cost. */

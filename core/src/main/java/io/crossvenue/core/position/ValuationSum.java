@@ -74,7 +74,8 @@ final class ValuationSum {
             cash += part.cashMicros();
             feesMicros += part.feesMicros();
         }
-        OptionalInt payout = position.carried() == 0 ? OptionalInt.empty() : results.agreedPrice();
+        OptionalInt payout =
+                position.carried() == 0 ? OptionalInt.empty() : VenueStake.carriedPayout(results, held.carriedOn());
         long unpaid = payout.isPresent() ? position.cost().size() : position.size();
         size += unpaid;
         carried += position.carried();

@@ -28,7 +28,7 @@ class DeskSumsTest {
 
     DeskSumsTest() {
         positions.begin(new PositionState.Start(0, 1, 0, false), desk, List::of);
-        positions.carry("cy", "C0", 7_00);
+        positions.carry("cy", "C0", 7_00, desk);
     }
 
     @Test
@@ -61,7 +61,7 @@ class DeskSumsTest {
 
         assertThat(sum(by))
                 .containsExactlyInAnyOrderElementsOf(
-                        by.sum(new PositionView(view.venues, view.traders, Map.of()), desk, MARKS));
+                        by.sum(new PositionView(view.venues, view.traders, Map.of(), view.adjustments), desk, MARKS));
     }
 
     @Test

@@ -49,7 +49,7 @@ class TraderPositionTest {
     void aNewPriceIsAsIfTheFillHadBeenAtIt() {
         Booking dearer = new Booking("alder", 100_00, 4_500, 70_000);
 
-        assertThat(figures(TraderPosition.NONE.plus(CHEAP).corrected(CHEAP, dearer)))
+        assertThat(figures(corrected(TraderPosition.NONE.plus(CHEAP), CHEAP, dearer)))
                 .isEqualTo(figures(TraderPosition.NONE.plus(dearer)));
     }
 
@@ -88,7 +88,7 @@ class TraderPositionTest {
             }
             Valuation held = figures(position);
 
-            assertThat(PositionFormat.read(PositionFormat.write(position, venues), venues))
+            assertThat(PositionFormat.read(PositionFormat.write(position, venues, true), venues))
                     .isEqualTo(position);
             assertThat(held.size())
                     .isEqualTo(standing.stream().mapToLong(Booking::size).sum());
@@ -104,7 +104,12 @@ class TraderPositionTest {
     }
 
     private static TraderPosition bust(TraderPosition position, Booking fill) {
-        return position.corrected(fill, new Booking(fill.venue(), 0, fill.price(), 0));
+        return corrected(position, fill, fill.busted());
+    }
+
+    /** As for a fill of an earlier release, which has no record of what was held. */
+    private static TraderPosition corrected(TraderPosition position, Booking was, Booking now) {
+        return position.after(new Posting(was, now, List.of(new Posting.Lot(was.size(), null, null))));
     }
 
     private static Valuation figures(TraderPosition position) {

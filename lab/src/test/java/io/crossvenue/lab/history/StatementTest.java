@@ -116,14 +116,14 @@ class StatementTest {
     }
 
     @Test
-    void aCostThatLaterTradesHaveLeftNoTraceOfGivesNoProfit() {
+    void anAdjustmentRecordsTheCostThatLaterTradesLeaveNoTraceOf() {
         routers.trade("bought", 100);
         routers.runFor(3 * RETENTION_MILLIS);
         long from = cut();
         adjust("out", -150, 7_000);
         adjust("flat", 50, 7_000);
 
-        assertThat(rows(routers, from, cut())).containsExactly("C0,alder,100,2,50,150,0.00,0.00,70.00,0,0.00,");
+        assertThat(rows(routers, from, cut())).containsExactly("C0,alder,100,2,50,150,0.00,0.00,70.00,0,0.00,20.00");
     }
 
     /** A new leader's versions begin a new block of the archive's index, as a few thousand orders would. */
@@ -158,7 +158,7 @@ class StatementTest {
     }
 
     @Test
-    void anAdjustmentRecordsNoCostSoTheOlderOrdersAreRead() {
+    void anAdjustmentRecordsACostFromBeforeARestart() {
         routers.trade("old", 100);
         routers.restartKeepingOrdersFor(RETENTION_MILLIS);
         long from = cut();

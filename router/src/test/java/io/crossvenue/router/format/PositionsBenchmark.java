@@ -73,7 +73,7 @@ public final class PositionsBenchmark {
                 "all statements",
                 () -> IntStream.range(0, TRADERS)
                         .mapToObj(trader ->
-                                new Stakes(positions.view("T" + trader).stakes(desk), 0, positions.start(), 0))
+                                new Stakes(positions.view("T" + trader).stakes(desk), 0, positions.start()))
                         .mapToInt(stakes ->
                                 new Statement(2, 3, List.of(stakes)).rows().size())
                         .sum());

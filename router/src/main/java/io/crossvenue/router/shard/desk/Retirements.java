@@ -94,7 +94,8 @@ public final class Retirements {
     private void freeNames() {
         find(
                 committed.desk().ends().retired().iterator(),
-                retired -> retired.atMicros() < keptSinceMicros() && market.keeps(retired.contract()),
+                retired ->
+                        retired.atMicros() < keptSinceMicros() && market.keeps(retired.contract()) && isOver(retired),
                 old -> {
                     if (old.isEmpty()) {
                         rest();
@@ -108,7 +109,10 @@ public final class Retirements {
     private void free(List<Retired> old, List<Order> oldestKept) {
         List<String> names = old.stream()
                 .filter(retired -> retired.equals(committed.desk().ends().retired(retired.contract())))
-                .filter(retired -> oldestKept.stream().allMatch(order -> order.updatedAtMicros() > retired.atMicros()))
+                .filter(this::isOver)
+                .filter(retired -> oldestKept.stream()
+                        .allMatch(order ->
+                                order.updatedAtMicros() > committed.positions().lastChangeMicros(retired)))
                 .map(Retired::contract)
                 .toList();
         if (names.isEmpty()) {
@@ -116,6 +120,12 @@ public final class Retirements {
         } else {
             ask(new DeskChange.FreeNames(names));
         }
+    }
+
+    /** A late bust or an adjustment keeps the name for as long again, and size that it leaves keeps it until that is gone. */
+    private boolean isOver(Retired retired) {
+        return committed.positions().in(retired.contract()).traders().isEmpty()
+                && committed.positions().lastChangeMicros(retired) < keptSinceMicros();
     }
 
     private void ask(DeskChange change) {

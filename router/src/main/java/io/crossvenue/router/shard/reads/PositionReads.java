@@ -70,7 +70,7 @@ public final class PositionReads {
                         TraderPosition position = view.of(call.trader(), contract);
                         if (position != null) {
                             rows.add(
-                                    Valuation.of(contract, position, desk.ends().resolution(contract), mark));
+                                    Valuation.of(contract, position, desk.ends().lastResults(contract), mark));
                         }
                     });
                     return new Notice.PositionsAre(caller.id(), rows, view.retired(), version);
@@ -91,14 +91,8 @@ public final class PositionReads {
         Desk desk = committed.desk();
         long version = committed.version();
         PositionState.Start start = committed.positionsStart();
-        long keptSinceMicros = Math.max(
-                loop.wallMicros() - retentionMillis * 1_000,
-                committed.history().archiveLostThrough() > 0
-                        ? committed.history().lastLossMicros()
-                        : 0);
-        caller.tellLazily(() -> new Notice.StakesAre(
-                caller.id(),
-                new Stakes(view.stakes(desk), version, start, Math.min(keptSinceMicros, call.sinceMicros()))));
+
+        caller.tellLazily(() -> new Notice.StakesAre(caller.id(), new Stakes(view.stakes(desk), version, start)));
     }
 
     private void sum(Caller caller, Call.SumPositions call) {

@@ -1,0 +1,254 @@
+package io.crossvenue.core.position;
+
+import io.crossvenue.core.Fees;
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.desk.Contract;
+import io.crossvenue.core.desk.DeskChange;
+import io.crossvenue.core.desk.Finality;
+import io.crossvenue.core.desk.Kill;
+import io.crossvenue.core.desk.Payout;
+import io.crossvenue.core.desk.Retired;
+import io.crossvenue.core.desk.Revision;
+import io.crossvenue.core.desk.VenueTerms;
+import io.crossvenue.core.format.ByteReader;
+import io.crossvenue.core.format.ByteWriter;
+import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.ledger.Command;
+import io.crossvenue.core.ledger.CorrectionCommand;
+import io.crossvenue.core.ledger.DeskCommand;
+import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.ledger.PositionCommand;
+import io.crossvenue.core.ledger.ShardCommand;
+import io.crossvenue.core.money.Sizes;
+import io.crossvenue.core.order.Arrival;
+import io.crossvenue.core.order.ChildState;
+import io.crossvenue.core.order.Execution;
+import io.crossvenue.core.order.Fill;
+import io.crossvenue.core.order.Holding;
+import io.crossvenue.core.order.Intent;
+import io.crossvenue.core.order.LiquidityFlag;
+import io.crossvenue.core.order.Listing;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderIds;
+import io.crossvenue.core.order.OrderKey;
+import io.crossvenue.core.order.Outcome;
+import io.crossvenue.core.order.Restatement;
+import io.crossvenue.core.order.Side;
+import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.order.TimeInForce;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** One trader's books in one contract, in a real ledger. Each command comes a second after the last. */
+final class Books {
+    static final List<String> VENUES = List.of("alder", "birch");
+
+    private static final String TRADER = "ann";
+    private static final String CONTRACT = "C";
+    private static final long SECOND = 1_000_000;
+
+    /** As an archive would give them back. */
+    private final Map<Long, Order> orders = new LinkedHashMap<>();
+
+    Ledger ledger = new Ledger(new OrderIds("X", 0), this::store);
+    private long nowMicros;
+
+    Books() {
+        this(LedgerRules.CURRENT);
+    }
+
+    Books(LedgerRules rules) {
+        change(new DeskChange.Together(List.of(
+                new DeskChange.PutVenues(VENUES.stream()
+                        .map(name -> new VenueTerms(name, Finality.ORDERED, 100, 100, 0, Fees.FREE))
+                        .toList()),
+                listing())));
+        upgrade(rules);
+    }
+
+    void upgrade(LedgerRules rules) {
+        apply(new ShardCommand.Evict(ledger.version()));
+        apply(new ShardCommand.AdoptRules(rules));
+        if (rules.atLeast(LedgerRules.FROM_0_5) && !ledger.positions().complete()) {
+            apply(new PositionCommand.BeginPositions(1));
+            ledger.positions()
+                    .carry(
+                            TRADER,
+                            CONTRACT,
+                            orders.values().stream()
+                                    .mapToLong(order -> order.netYesSince(0))
+                                    .sum(),
+                            ledger.desk());
+            ledger.positions().endCarrying();
+        }
+    }
+
+    /** An order with a fill of this size at each price, all in one report. A negative size is a sale. */
+    Order fill(String venue, long contracts, int... prices) {
+        if (!ledger.mayRouteTo(venue)) { // A bust of part of a fill quarantines its venue.
+            change(new DeskChange.SetKill(new Kill(Kill.Scope.VENUE, venue), false));
+        }
+        long number = ledger.lastNumber() + 1;
+        long each = Sizes.of(Math.abs(contracts));
+        Terms terms = new Terms(
+                contracts > 0 ? Side.BUY : Side.SELL,
+                Outcome.YES,
+                each * prices.length,
+                contracts > 0 ? 9_900 : 100,
+                TimeInForce.GTC,
+                0);
+        apply(new Command.Submit(
+                new OrderKey(TRADER, CONTRACT, "o" + number),
+                terms,
+                new Command.Checked(ledger.version(), Holding.NONE),
+                Arrival.UNSEEN));
+        apply(new Command.Route(
+                number, new Intent(new Listing(venue, CONTRACT, Outcome.YES), terms.limit(), terms.size(), true, 0)));
+        List<Execution> fills = new ArrayList<>();
+        for (int price : prices) {
+            fills.add(new Execution("x" + fills.size(), price, each, 0));
+        }
+        apply(new Command.Report(
+                number, orders.get(number).children().get(0).id(), ChildState.FILLED, terms.size(), fills, 0, ""));
+        return orders.get(number);
+    }
+
+    void bust(Order order, int place, long contracts) {
+        restate(order, place, order.fills().get(place).price(), Sizes.of(contracts), true);
+    }
+
+    void reprice(Order order, int place, int price) {
+        restate(order, place, price, order.fills().get(place).size(), false);
+    }
+
+    Adjustment adjust(String venue, long contracts, int price, long feeMicros) {
+        return adjust(venue, contracts, price, feeMicros, 0, false);
+    }
+
+    Adjustment adjust(String venue, long contracts, int price, long feeMicros, long atMicros, boolean carried) {
+        Adjustment asked = new Adjustment(
+                "a" + nowMicros,
+                TRADER,
+                CONTRACT,
+                venue,
+                Sizes.of(contracts),
+                price,
+                feeMicros,
+                "",
+                "ops",
+                atMicros,
+                carried);
+        change(new DeskChange.Adjust(List.of(asked)));
+        return asked;
+    }
+
+    void undo(Adjustment booked) {
+        change(new DeskChange.Adjust(List.of(booked.undo("ops"))));
+    }
+
+    void resolve(String venue, int price) {
+        change(new DeskChange.Resolve(List.of(new Payout(CONTRACT, venue, price, false, 0))));
+    }
+
+    void unresolve() {
+        change(new DeskChange.WithdrawResults(CONTRACT));
+    }
+
+    void retire() {
+        change(new DeskChange.Retire(List.of(new Retired(CONTRACT, 0))));
+    }
+
+    void freeName() {
+        change(new DeskChange.FreeNames(List.of(CONTRACT)));
+    }
+
+    void listAgain() {
+        change(listing());
+    }
+
+    /** Goes on from a snapshot that holds no finished order. */
+    void restart() {
+        apply(new ShardCommand.Evict(ledger.version()));
+        ledger = new Ledger(ledger.ids(), ledger.frozenState().get(), this::store);
+    }
+
+    /** A time after all that has been done, and before all that follows. */
+    long cut() {
+        return nowMicros + SECOND / 2;
+    }
+
+    boolean hasResult() {
+        return !ledger.desk().ends().resolution(CONTRACT).isEmpty();
+    }
+
+    TraderPosition position() {
+        return ledger.positions().of(TRADER, CONTRACT);
+    }
+
+    /** Whether or not it has retired. */
+    TraderPosition lastPosition() {
+        return position().hasTraded() ? position() : ledger.positions().of(TRADER, PositionTable.RETIRED + CONTRACT);
+    }
+
+    Valuation figures() {
+        return Valuation.of(CONTRACT, position(), ledger.desk().ends().lastResults(CONTRACT), Valuation.NO_MARK);
+    }
+
+    RetiredTotal retired() {
+        return ledger.positions().view(TRADER).retired();
+    }
+
+    /** Its rows, from the venue on. It hears no order that retention could have removed. */
+    List<String> statement(long fromMicros, long toMicros) {
+        Positions positions = ledger.positions();
+        Statement statement = new Statement(
+                fromMicros,
+                toMicros,
+                List.of(new Stakes(positions.view(TRADER).stakes(ledger.desk()), ledger.version(), positions.start())));
+        orders.values().stream()
+                .filter(order -> order.updatedAtMicros() >= fromMicros)
+                .forEach(statement::add);
+        return statement.rows().stream()
+                .map(cells -> String.join(",", cells.subList(1, cells.size())))
+                .toList();
+    }
+
+    private static DeskChange listing() {
+        return new DeskChange.PutContracts(List.of(new Contract(CONTRACT, "", List.of())));
+    }
+
+    private void restate(Order order, int place, int price, long size, boolean bust) {
+        Fill fill = order.fills().get(place);
+        Execution word = new Execution(
+                fill.execId(),
+                price,
+                size,
+                0,
+                0,
+                LiquidityFlag.UNKNOWN,
+                new Restatement("r" + nowMicros, bust, nowMicros));
+        apply(new CorrectionCommand.Correct(
+                new Command.Report(
+                        order.number(), fill.childId(), ChildState.FILLED, order.filled(), List.of(word), 0, ""),
+                orders.get(order.number()),
+                ledger.version()));
+    }
+
+    private void change(DeskChange change) {
+        apply(new DeskCommand.Revise(new Revision(ledger.desk().revision() + 1, 0, "ops", nowMicros + SECOND, change)));
+    }
+
+    private void apply(Command command) {
+        nowMicros += SECOND;
+        ledger.apply(command, nowMicros);
+    }
+
+    private void store(Order order) {
+        ByteWriter out = new ByteWriter(512);
+        OrderFormat.write(out, order);
+        orders.put(order.number(), OrderFormat.read(new ByteReader(out.toBytes())));
+    }
+}

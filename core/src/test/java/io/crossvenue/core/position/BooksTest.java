@@ -1,0 +1,195 @@
+package io.crossvenue.core.position;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.desk.Adjustment;
+import io.crossvenue.core.ledger.LedgerRules;
+import io.crossvenue.core.order.Order;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class BooksTest {
+    private Books books = new Books();
+
+    @Test
+    void aBustedSaleComesBackAtItsCostDespiteALaterPurchase() {
+        books.fill("alder", 1_000, 2_000);
+        Order sale = books.fill("birch", -1_000, 7_900);
+        books.fill("alder", 10, 8_000);
+        books.bust(sale, 0, 1_000);
+
+        assertThat(books.figures().basisMicros()).isEqualTo(208_000_000);
+    }
+
+    @Test
+    void anUndoneSaleDoesToo() {
+        books.fill("alder", 1_000, 2_000);
+        Adjustment sale = books.adjust("alder", -1_000, 7_900, 0);
+        books.fill("alder", 10, 8_000);
+        books.undo(sale);
+
+        assertThat(books.figures().basisMicros()).isEqualTo(208_000_000);
+    }
+
+    @Test
+    void correctingAPurchaseThatHasBeenSoldLeavesTheCostOfLaterOnesAlone() {
+        Order sold = books.fill("alder", 100, 2_000);
+        books.fill("alder", -100, 5_000);
+        books.fill("alder", 200, 8_000);
+
+        books.reprice(sold, 0, 3_000);
+        assertThat(books.figures().averageMicros()).hasValue(800_000);
+        books.bust(sold, 0, 100);
+        assertThat(books.figures().averageMicros()).hasValue(800_000);
+    }
+
+    @Test
+    void theBustOfAPurchaseThatHasBeenSoldLeavesAShortAtTheAverageOfItsSales() {
+        Order sold = books.fill("alder", 1_000, 2_000);
+        books.fill("alder", -999, 5_000);
+        books.fill("alder", -1, 9_000);
+        books.bust(sold, 0, 1_000);
+
+        assertThat(books.figures().averageMicros()).hasValue(500_400);
+    }
+
+    @Test
+    void aPurchaseWhoseSaleWasBustedIsHeldAgain() {
+        Order bought = books.fill("alder", 100, 2_000, 6_000);
+        books.bust(books.fill("alder", -200, 5_000), 0, 200);
+        books.bust(bought, 1, 100);
+
+        assertThat(books.figures().averageMicros()).hasValue(200_000);
+    }
+
+    @Test
+    void anEarlierReleasesLogReplaysToWhatThatReleaseShowed() {
+        books = new Books(LedgerRules.FROM_0_5);
+        books.fill("alder", 1_000, 2_000);
+        Order sale = books.fill("alder", -1_000, 7_900);
+        books.fill("alder", 10, 8_000);
+        books.bust(sale, 0, 1_000);
+
+        assertThat(books.figures().averageMicros()).hasValue(800_000);
+        books.upgrade(LedgerRules.CURRENT);
+        books.restart();
+        books.fill("alder", 1_010, 4_000);
+        assertThat(books.figures().averageMicros()).hasValue(600_000);
+    }
+
+    @Test
+    void aTransferKeepsYesterdaysCostAndProfit() {
+        books.fill("alder", 1_000, 4_000);
+        long from = books.cut();
+        books.fill("alder", -500, 6_000);
+        long to = books.cut();
+        books.adjust("alder", -500, 6_000, 0);
+        books.fill("alder", 10, 6_100);
+        books.fill("alder", -5, 6_000);
+
+        assertThat(books.statement(from, to)).containsExactly("alder,1000,1,0,500,0.00,0.00,300.00,500,200.00,100.00");
+    }
+
+    @Test
+    void anAdjustmentThatReachesItsShardAfterALaterFillCountsOnItsOwnDay() {
+        books.fill("alder", 100, 4_000);
+        long to = books.cut();
+        books.fill("alder", -100, 5_000);
+        books.adjust("alder", 100, 6_000, 0, to - 1, false);
+
+        assertThat(books.statement(0, to)).containsExactly("alder,0,2,200,0,0.00,0.00,-100.00,200,100.00,0.00");
+    }
+
+    @Test
+    void withdrawingAResultOfZeroHasItsRow() {
+        books.fill("alder", 100, 4_000);
+        books.resolve("", 0);
+        long from = books.cut();
+        books.unresolve();
+
+        assertThat(books.statement(from, books.cut())).containsExactly("alder,0,0,0,0,0.00,0.00,0.00,100,40.00,40.00");
+    }
+
+    @Test
+    void sizeThatALateBustLeavesInARetiredContractShowsUntilItIsTakenOut() {
+        Order bought = books.fill("alder", 100, 4_000);
+        books.fill("alder", -100, 6_000);
+        books.retire();
+        books.bust(bought, 0, 100);
+
+        assertThat(books.figures().size()).isEqualTo(-100_00);
+        assertThat(books.retired()).isEqualTo(RetiredTotal.NONE);
+
+        books.adjust("alder", 100, 5_000, 0);
+        assertThat(books.position().hasTraded()).isFalse();
+        assertThat(books.retired()).isEqualTo(new RetiredTotal(10_000_000, 0, 10_000_000, 0));
+    }
+
+    @Test
+    void unpaidSizeOutlivesItsContractsName() {
+        books.fill("alder", 100, 4_000);
+        books.retire();
+        books.freeName();
+        books.listAgain();
+        books.resolve("", 10_000);
+
+        assertThat(books.figures().cashMicros()).isEqualTo(60_000_000);
+    }
+
+    @Test
+    void carriedSizeIsPaidOnlyOnceEveryVenueThatMayHoldItAgrees() {
+        carry(100, 4_000);
+
+        books.resolve("birch", 10_000);
+        assertThat(books.figures().size()).isEqualTo(100_00);
+        assertThat(books.statement(0, books.cut())).containsExactly(",0,1,100,0,0.00,0.00,-40.00,100,,");
+
+        books.resolve("alder", 10_000);
+        assertThat(books.figures().size()).isZero();
+    }
+
+    @Test
+    void givingCarriedSizeItsVenueMovesNoCash() {
+        carry(100, 4_000);
+        books.adjust("alder", 100, 4_000, 0, 0, true);
+
+        assertThat(books.statement(0, books.cut()))
+                .containsExactly(
+                        ",0,2,100,100,0.00,0.00,0.00,0,0.00,", "alder,0,1,100,0,0.00,0.00,-40.00,100,40.00,0.00");
+    }
+
+    @Test
+    void givingCarriedSizeItsVenueChangesNoEarlierDay() {
+        carry(100, 4_000);
+        books.fill("alder", -100, 6_000);
+        long to = books.cut();
+        books.fill("alder", 1, 6_000);
+        List<String> day = books.statement(0, to);
+        books.adjust("alder", 100, 4_000, 0, 0, true);
+
+        assertThat(books.statement(0, to)).isEqualTo(day);
+    }
+
+    @Test
+    void aCarriedFillIsCorrectedOnTheVenueThatItWasGiven() {
+        Order carried = carry(100, 4_000);
+        books.adjust("alder", 100, 4_000, 0, 0, true);
+        long from = books.cut();
+
+        books.reprice(carried, 0, 3_900);
+        assertThat(books.figures().cashMicros()).isEqualTo(-39_000_000);
+        assertThat(books.statement(from, books.cut())).containsExactly("alder,100,0,0,0,0.00,0.00,1.00,100,39.00,0.00");
+
+        books.bust(carried, 0, 100);
+        assertThat(books.figures())
+                .extracting(Valuation::size, Valuation::carried, Valuation::cashMicros)
+                .containsOnly(0L);
+    }
+
+    private Order carry(long contracts, int price) {
+        books = new Books(LedgerRules.FROM_0_4);
+        Order order = books.fill("alder", contracts, price);
+        books.upgrade(LedgerRules.CURRENT);
+        return order;
+    }
+}

@@ -1,0 +1,126 @@
+package io.crossvenue.core.position;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.DoubleSupplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.DoubleStream;
+
+/** The books of one venue, or of all together, kept as a list of every booking. Sizes are contracts, and money is dollars. */
+final class PlainBooks {
+    private final List<Step> steps = new ArrayList<>();
+    private final TreeMap<Long, Optional<Double>> results = new TreeMap<>(Map.of(-1L, Optional.empty()));
+
+    record Trade(int id, int size, double price, double fee) {
+        static final Trade NONE = new Trade(0, 0, 0, 0);
+
+        double cash() {
+            return -size * price - fee;
+        }
+    }
+
+    record Held(int size, double cost) {
+        boolean closedBy(Trade trade) {
+            return size * trade.size < 0;
+        }
+
+        Held after(Trade trade) {
+            int left = size + trade.size;
+            return new Held(
+                    left,
+                    !closedBy(trade)
+                            ? cost + trade.size * trade.price
+                            : left * size < 0 ? left * trade.price : cost * left / size);
+        }
+    }
+
+    private record Step(long atMicros, Trade was, Trade now, Held after) {
+        boolean isNew() {
+            return was.equals(Trade.NONE);
+        }
+    }
+
+    void book(long atMicros, Trade trade) {
+        steps.add(new Step(atMicros, Trade.NONE, trade, before(steps.size()).after(trade)));
+    }
+
+    /**
+     * Books everything again from the corrected trade on. The real cost must equal that, except after another
+     * correction, or if size was closed after a busted trade, and then these books go on from the real one.
+     */
+    void correct(long atMicros, Trade was, Trade now, DoubleSupplier realCost) {
+        int place = steps.stream().map(step -> step.now.id).toList().indexOf(was.id);
+        Held held = before(place).after(now);
+        boolean exact = true;
+        for (int i = place + 1; i < steps.size(); i++) {
+            Trade later = steps.get(i).now;
+            exact &= steps.get(i).isNew()
+                    && (now.size == was.size
+                            || !(held.closedBy(later) || before(i).closedBy(later)));
+            held = held.after(later);
+        }
+        steps.add(new Step(
+                atMicros,
+                was,
+                now,
+                exact ? held : new Held(held().size + now.size - was.size, realCost.getAsDouble())));
+    }
+
+    void resolve(long atMicros, Optional<Double> payout) {
+        results.put(atMicros, payout);
+    }
+
+    Held held() {
+        return before(steps.size());
+    }
+
+    Held unpaidAt(long micros) {
+        return results.lowerEntry(micros).getValue().isPresent() ? before(0) : heldAt(micros);
+    }
+
+    double cash(long from, long to) {
+        return sum(from, to, Trade::cash) + paidBy(to) - paidBy(from);
+    }
+
+    /** A statement's figures, or none if all are 0. */
+    double[] row(long from, long to) {
+        double[] row = {
+            unpaidAt(from).size,
+            steps.stream()
+                    .filter(step -> step.isNew() && step.atMicros >= from && step.atMicros < to)
+                    .count(),
+            sum(from, to, trade -> Math.max(0, trade.size)),
+            sum(from, to, trade -> Math.max(0, -trade.size)),
+            sum(from, to, Trade::fee),
+            paidBy(to) - paidBy(from),
+            cash(from, to),
+            unpaidAt(to).size,
+            unpaidAt(to).cost,
+            cash(from, to) + unpaidAt(to).cost - unpaidAt(from).cost
+        };
+        return DoubleStream.of(row).allMatch(cell -> Math.abs(cell) < 1e-9) ? new double[0] : row;
+    }
+
+    private double sum(long from, long to, ToDoubleFunction<Trade> figure) {
+        return steps.stream()
+                .filter(step -> step.atMicros >= from && step.atMicros < to)
+                .mapToDouble(step -> figure.applyAsDouble(step.now) - figure.applyAsDouble(step.was))
+                .sum();
+    }
+
+    private double paidBy(long micros) {
+        return results.lowerEntry(micros).getValue().orElse(0.0) * heldAt(micros).size;
+    }
+
+    private Held heldAt(long micros) {
+        return before(
+                (int) steps.stream().filter(step -> step.atMicros < micros).count());
+    }
+
+    private Held before(int place) {
+        return place == 0 ? new Held(0, 0) : steps.get(place - 1).after;
+    }
+}
