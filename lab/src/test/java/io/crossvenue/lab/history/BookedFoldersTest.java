@@ -139,8 +139,8 @@ class BookedFoldersTest extends ReleasedFolders {
             routers.venue.loop().execute(() -> routers.venue.setBook(contract, book));
             routers.runFor(50);
             Terms terms = n % 2 == 0
-                    ? new Terms(Side.BUY, Outcome.YES, Sizes.of(10 * n), 9_000, TimeInForce.IOC, 0)
-                    : new Terms(Side.SELL, Outcome.YES, Sizes.of(15 * n), 1_000, TimeInForce.IOC, 0);
+                    ? new Terms(Side.BUY, Outcome.YES, Sizes.of(10L * n), 9_000, TimeInForce.IOC, 0)
+                    : new Terms(Side.SELL, Outcome.YES, Sizes.of(15L * n), 1_000, TimeInForce.IOC, 0);
             OrderKey key = new OrderKey("ann", contract, contract + "-" + n);
             routers.ask(front -> front.submit(key, terms));
             routers.runFor(50);
