@@ -1,6 +1,6 @@
 package io.crossvenue.core;
 
-/** Our own broken promises stop the replica. Java's {@code assert} is off by default, so these throw. */
+/** Our own broken promises end a leader's term, or stop the replica. Java's {@code assert} is off by default, so these throw. */
 public final class Invariant {
     private Invariant() {}
 
@@ -10,7 +10,7 @@ public final class Invariant {
         }
     }
 
-    /** Unlike any other failure in a request, this one is not survived. */
+    /** Unlike any other failure in a request, this one always ends the leader's term. */
     public static final class Broken extends IllegalStateException {
         private static final long serialVersionUID = 1;
 

@@ -29,6 +29,11 @@ public interface Host {
     /** Notes that a rare branch was taken, for metrics and for the simulator's coverage. Any thread may call it. */
     void count(Enum<?> event);
 
+    /** Whether to carry on after a bug that can be contained. A simulated process halts instead, so that its run fails. */
+    default boolean survivesBugs() {
+        return true;
+    }
+
     /** Stops the process at once, as a crash would. Never returns. */
     void halt(String why, @Nullable Throwable cause);
 

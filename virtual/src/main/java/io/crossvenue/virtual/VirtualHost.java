@@ -167,6 +167,11 @@ public final class VirtualHost implements Host {
     }
 
     @Override
+    public boolean survivesBugs() {
+        return world.survivesBugs;
+    }
+
+    @Override
     public void count(Enum<?> event) {
         if (alive) {
             world.count(event);

@@ -30,6 +30,9 @@ public final class World {
     @Nullable
     VirtualLoop running;
 
+    /** See {@link io.crossvenue.platform.Host#survivesBugs}. Only a test of containment sets it. */
+    public boolean survivesBugs;
+
     private final PriorityQueue<ScheduledEvent> events = new PriorityQueue<>();
     private final Map<String, Machine> machines = new LinkedHashMap<>();
     private final Map<Enum<?>, long[]> counts = new LinkedHashMap<>();

@@ -153,6 +153,7 @@ public final class Explanation {
             case SETTLED -> "an operator settled one of its children by hand";
             case FILL_CAP -> "it reached the cap on fills";
             case NO_FUNDS -> "the size within the limit was on a venue where the desk had too little cash";
+            case ROUTER_ERROR -> "the router failed on it";
             case NOTHING_TO_CLOSE -> "nothing was left to close";
             case LEASE -> "its lease lapsed";
             case KILL_SWITCH -> "a kill switch was turned on";

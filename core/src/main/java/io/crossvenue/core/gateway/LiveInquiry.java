@@ -87,6 +87,10 @@ public final class LiveInquiry extends SideInquiry {
             end(Obstacle.NONE);
         } else if (report instanceof VenueReport.Found found && found.state() == ChildState.WORKING) {
             end(Obstacle.LIVE);
+        } else if (report instanceof VenueReport.Found found
+                && found.queryId() != 0
+                && found.state().endedByVenue()) {
+            end(Obstacle.NONE); // The ledger lacks this end only if the leader has failed on it.
         } else if (report instanceof VenueReport.NotFound answer) {
             notFound(child, answer);
         }

@@ -8,6 +8,7 @@ import io.crossvenue.core.desk.Finality;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.history.HistoryState;
 import io.crossvenue.core.lead.jobs.Decisions;
+import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.Proposals;
 import io.crossvenue.core.lead.liquidity.Liquidity;
@@ -25,8 +26,11 @@ import io.crossvenue.core.order.OrderIds;
 import io.crossvenue.core.order.Outcome;
 import io.crossvenue.core.order.Stop;
 import io.crossvenue.core.venue.VenueReport;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +43,8 @@ final class ChildReports implements Gateway.Listener {
     private final CancelLog cancels;
     private final Decisions decisions;
     private final LeaderListener listener;
+    /** The finished children whose dropped news has been alerted. */
+    private final Set<String> dropped = new HashSet<>();
 
     ChildReports(
             Proposals proposals,
@@ -81,9 +87,26 @@ final class ChildReports implements Gateway.Listener {
         long number = proposals.ledger().ids().number(OrderIds.parentOf(report.childId()));
         Order order = proposals.ledger().orders().byNumber(number);
         if (order == null || CorrectionHandler.late(order, report.childId())) {
-            corrections.report(venue, report);
+            if (!proposals.failures.failedOn(report.childId())) {
+                proposals.failures.atFinishedChild(report.childId(), () -> corrections.report(venue, report));
+            } else if (dropped.add(report.childId())) {
+                alert(
+                        venue,
+                        "has news of " + report.childId()
+                                + " on which the router failed, so it is not booked. Reconcile, and report the error in the router's log as a bug.");
+            }
+            return null;
+        } else if (proposals.failures.careOf(order) == LeaderFailures.Care.NONE) {
             return null;
         }
+        return proposals
+                .failures
+                .askAt(order, () -> Optional.ofNullable(book(order, venue, report, queries)))
+                .orElse(null);
+    }
+
+    private @Nullable Child book(Order order, String venue, VenueReport.Found report, int queries) {
+        long number = order.number();
         if (report.tellsOfTrade() && order.hasTrimmed(venue, report.childId())) {
             proposals.propose(new OrderEdit.Reinstate(number, venue, report.childId()));
             order = proposals.order(number);
@@ -102,6 +125,9 @@ final class ChildReports implements Gateway.Listener {
         proposals.propose(command(order, before, EarlyPrices.withLastWords(order, report, queries), queries));
         stopIfOutgrown(proposals.order(number));
         Child after = Objects.requireNonNull(proposals.order(order.number()).child(before.id()));
+        if (!proposals.failures.careOf(order).routed()) {
+            return after;
+        }
         Moment when = new Moment(report.asOfMicros(), report.queryId() == 0);
         if (!before.state().ended()) {
             routing.effects.filled(order, before, after, when);
@@ -214,7 +240,7 @@ final class ChildReports implements Gateway.Listener {
     private void withChild(long number, String childId, BiConsumer<Order, Child> action) {
         Order order = proposals.ledger().orders().byNumber(number);
         Child child = order == null ? null : order.child(childId);
-        if (order != null && child != null) {
+        if (order != null && child != null && proposals.failures.careOf(order).routed()) {
             action.accept(order, child);
         }
     }

@@ -10,6 +10,7 @@ import io.crossvenue.core.gateway.QueryPace;
 import io.crossvenue.core.lead.expiry.NearestFirst;
 import io.crossvenue.core.lead.jobs.Decisions;
 import io.crossvenue.core.lead.jobs.HeldTime;
+import io.crossvenue.core.lead.jobs.LeaderFailures.Care;
 import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.OrderWalk;
 import io.crossvenue.core.lead.jobs.Proposals;
@@ -118,7 +119,7 @@ public final class Leader {
         time = new HeldTime(clocks);
         this.tactics = tactics;
         this.listener = listener;
-        proposals = new Proposals(committed, time, listener::entryWanted);
+        proposals = new Proposals(committed, time, listener::entryWanted, listener.failures());
         CancelsByHand byHand = new CancelsByHand(proposals, this::gateway, time, listener::allRoutersInTouchForNs);
         cancels = new CancelLog(committed, proposals, time, byHand, send -> {
             listener.hurry();
@@ -136,7 +137,7 @@ public final class Leader {
         restingOrders = new RestingOrders(proposals, liquidity, routing, decisions, time, shards);
         contracts = new ContractWatch(proposals, liquidity, time);
         strayPrices = new StrayPrices(liquidity::own);
-        standby = new Standby(committed, liquidity, restingOrders, time);
+        standby = new Standby(committed, liquidity, restingOrders, time, proposals.failures);
     }
 
     /** A step of a sliced job: while standing by, inherits one more of the orders that were open at the start. */
@@ -172,11 +173,13 @@ public final class Leader {
      */
     public void inheritMore() {
         for (int taken = 0; taken < INHERITED_PER_TURN && toInherit.hasNext(); taken++) {
-            inherit(toInherit.next());
+            ifRouted(toInherit.next(), this::inherit);
         }
         // Last, because from here on a child counts as waiting for an answer, and no venue is logged on yet.
         for (int taken = 0; taken < INHERITED_PER_TURN && !toInherit.hasNext() && toWatch.hasNext(); taken++) {
-            watchChildren(toWatch.next());
+            Order order = toWatch.next();
+            ifRouted(order, routing::inherit);
+            proposals.failures.at(order, () -> watchChildren(order));
         }
         if (!inheriting()) {
             toInherit = Collections.emptyIterator();
@@ -187,6 +190,7 @@ public final class Leader {
             proposals.propose(new DeskCommand.SliceKills(true));
             proposals.propose(new ShardCommand.AdoptRules(LedgerRules.CURRENT));
             proposals.propose(new PositionCommand.BeginPositions(shards));
+            proposals.failures.orders().forEach(this::stopIfFailed);
             if (inheritedMany) {
                 time.after(RECONSIDER_MANY_AFTER_NS, reconsidering::start);
             } else {
@@ -235,7 +239,9 @@ public final class Leader {
             proposals.propose(
                     by.isEmpty() || by.equals(key.trader()) ? submit : new PositionCommand.CloseFor(submit, by));
             long number = Objects.requireNonNull(ahead().orders().byKey(key)).number();
-            routing.arrive(number, plan);
+            if (!stopIfFailed(key)) {
+                proposals.failures.at(proposals.order(number), () -> routing.arrive(number, plan));
+            }
             decisions.made(number);
             return proposals.order(number);
         } finally {
@@ -306,6 +312,10 @@ public final class Leader {
 
     /** The committed ledger has accepted the order's newest child, from an entry of this term. */
     public void committed(Order order) {
+        proposals.failures.at(order, () -> send(order));
+    }
+
+    private void send(Order order) {
         Child child = order.children().get(order.children().size() - 1);
         Order latest = ahead().orders().byNumber(order.number());
         if (latest != null && (Stop.revokes(latest.stop()) || ahead().kills().by(latest) != null)) {
@@ -370,6 +380,29 @@ public final class Leader {
         restingOrders.close();
     }
 
+    private void ifRouted(Order order, Consumer<Order> work) {
+        if (proposals.failures.careOf(order).routed()) {
+            proposals.failures.at(order, () -> work.accept(order));
+        }
+    }
+
+    /** Returns whether the order was open, and an earlier leader or standby on this replica had failed on it. */
+    private boolean stopIfFailed(OrderKey key) {
+        Order order = ahead().orders().byKey(key);
+        Care care = order == null ? Care.FULL : proposals.failures.careOf(order);
+        if (order == null || order.isFinal() || care == Care.FULL) {
+            return false;
+        }
+        proposals.stopFailed(
+                order,
+                care == Care.NONE ? "it is cancelled, and its children must be settled by hand" : "it is cancelled");
+        proposals.failures.at(
+                order,
+                () -> order.unsettledChildren()
+                        .forEach(child -> gateway(child.venue()).cancel(child.id())));
+        return true;
+    }
+
     private boolean servePatientBefore(Order taker, long netCostMicros) {
         return restingOrders.serveBefore(taker, netCostMicros);
     }
@@ -388,7 +421,7 @@ public final class Leader {
     }
 
     private void watchChildren(Order order) {
-        routing.inherit(order);
+
         for (Child child : order.unsettledChildren()) {
             gateway(child.venue()).inherit(order, child);
             if (order.stop() == null && ahead().history().cancelLogged(order, child.id())) {
@@ -416,10 +449,10 @@ public final class Leader {
         @Override
         public void changed(Order order) {
             endsAnOrder |= order.isFinal();
-            restingOrders.follow(order);
+            ifRouted(order, restingOrders::follow);
             killSwitches.changed(order.number());
             cancels.changed(order.number());
-            routing.changed(order);
+            ifRouted(order, routing::changed);
             decisions.attend(order.number());
         }
 

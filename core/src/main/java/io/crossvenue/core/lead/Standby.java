@@ -2,6 +2,7 @@ package io.crossvenue.core.lead;
 
 import io.crossvenue.core.Time;
 import io.crossvenue.core.gateway.QuietChildren;
+import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.liquidity.Liquidity;
 import io.crossvenue.core.lead.resting.RestingOrders;
 import io.crossvenue.core.lead.routing.OrderWork;
@@ -33,6 +34,7 @@ final class Standby {
     private final Liquidity liquidity;
     private final RestingOrders restingOrders;
     private final Time time;
+    private final LeaderFailures failures;
     /** By number, the version that is in the indexes. */
     private final Map<Long, Order> indexed = new HashMap<>();
 
@@ -41,7 +43,8 @@ final class Standby {
     /** Orders that were open before the standby was made have been looked at up to this number. */
     private long seenThrough;
 
-    Standby(Ledger committed, Liquidity liquidity, RestingOrders restingOrders, Time time) {
+    Standby(Ledger committed, Liquidity liquidity, RestingOrders restingOrders, Time time, LeaderFailures failures) {
+        this.failures = failures;
         this.committed = committed;
         this.liquidity = liquidity;
         this.restingOrders = restingOrders;
@@ -58,6 +61,14 @@ final class Standby {
     }
 
     void follow(Order order) {
+        if (failures.careOf(order) == LeaderFailures.Care.FULL) {
+            failures.at(order, () -> take(order));
+        } else {
+            active.add(order.number());
+        }
+    }
+
+    private void take(Order order) {
         Long number = order.number();
         if (OrderWork.patient(order.terms())) {
             Order before = unindex(number);

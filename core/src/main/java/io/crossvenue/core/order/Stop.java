@@ -39,7 +39,9 @@ public enum Stop {
     /** A reduce-only order has closed all that it can. */
     NOTHING_TO_CLOSE(Status.CANCELLED),
     /** The lease that it was sent under has lapsed. */
-    LEASE(Status.CANCELLED);
+    LEASE(Status.CANCELLED),
+    /** A bug in the router kept it from going on. */
+    ROUTER_ERROR(Status.CANCELLED);
 
     private final Status unlessFilled;
 
@@ -58,6 +60,8 @@ public enum Stop {
                 || stop == KILL_SWITCH
                 || stop == LEASE
                 || stop == EXPIRY
+                || stop == CONTRACT_CLOSED
+                || stop == ROUTER_ERROR
                 || stop == RELISTED;
     }
 }

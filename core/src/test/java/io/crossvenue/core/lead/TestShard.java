@@ -16,6 +16,7 @@ import io.crossvenue.core.desk.Trader;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.format.ByteWriter;
 import io.crossvenue.core.format.OrderFormat;
+import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.lead.jobs.Tactics;
 import io.crossvenue.core.ledger.Command;
@@ -55,6 +56,7 @@ final class TestShard implements LeaderListener, Ledger.Listener {
     static final Command.Checked NEW = new Command.Checked(0, Holding.NONE);
 
     final ManualTime time = new ManualTime();
+    final LeaderFailures failures = new LeaderFailures();
     Market market = new Market(0, 1);
     final Ledger ledger = new Ledger(new OrderIds("TEST", 0), this);
     final ScriptedVenue a = new ScriptedVenue("A", this);
@@ -226,6 +228,11 @@ final class TestShard implements LeaderListener, Ledger.Listener {
             accepted.forEach(leader::committed);
             accepted.clear();
         }
+    }
+
+    @Override
+    public LeaderFailures failures() {
+        return failures;
     }
 
     @Override

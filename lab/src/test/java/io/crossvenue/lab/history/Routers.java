@@ -78,6 +78,8 @@ final class Routers {
     private VirtualHost venueHost;
     Venue venue;
     Venue birch;
+    /** For the routers that start from now on. */
+    Tactics tactics = Tactics.STANDARD;
 
     /** The venue lists this many, from C0 on. */
     int venueContracts = 1;
@@ -440,8 +442,7 @@ final class Routers {
 
         void start() {
             host = machine.start();
-            router = new Router(
-                    faults.around(host), file.edited(settings.apply(id)), Tactics.STANDARD, stores.apply(host));
+            router = new Router(faults.around(host), file.edited(settings.apply(id)), tactics, stores.apply(host));
             loop = host.newLoop("api");
             front = router.front(loop);
         }

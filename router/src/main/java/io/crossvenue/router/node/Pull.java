@@ -92,6 +92,12 @@ final class Pull {
                 shard,
                 context.settings().membership().shards(),
                 venue.adapter().pace(),
-                context.dialer(loop, shard, venue, terms.logonName(), new ReportBacklog(loop::nowNs, () -> false)));
+                context.dialer(
+                        loop,
+                        shard,
+                        venue,
+                        terms.logonName(),
+                        new ReportBacklog(loop::nowNs, () -> false),
+                        Runnable::run));
     }
 }

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs an adapter's code for one session: the router's calls, and the tasks and handlers that the adapter gives to its loop
  * and network. What that code throws ends the session, as a broken connection would. What the router throws while it
- * hears the adapter is a broken invariant, and still stops the router.
+ * hears the adapter is never taken for the adapter's failure.
  */
 final class AdapterGuard {
     private final VenueAccess real;

@@ -11,6 +11,7 @@ import io.crossvenue.core.venue.VenueOrder;
 import io.crossvenue.core.venue.VenueReport;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +19,20 @@ import org.jspecify.annotations.Nullable;
 /** An adapter's session behind an {@link AdapterGuard}. */
 public final class GuardedOrders implements OrderSession {
     private final Listener router;
+    private final Executor hearing;
     private final AdapterGuard guard;
     private final @Nullable OrderSession session;
 
+    /** @param hearing runs each call of the router's listener, at once */
     public GuardedOrders(
             VenueAccess access,
             BiFunction<VenueAccess, Listener, OrderSession> open,
             Listener router,
+            Executor hearing,
             Consumer<Throwable> faults) {
+        this.hearing = hearing;
         this.router = router;
-        guard = new AdapterGuard(access, faults, router::closed);
+        guard = new AdapterGuard(access, faults, why -> hearing.execute(() -> router.closed(why)));
         session = guard.open(lent -> open.apply(lent, new Heard()), OrderSession::close);
     }
 
@@ -101,6 +106,10 @@ public final class GuardedOrders implements OrderSession {
         guard.call(() -> session().logOut(why));
     }
 
+    private void hear(Runnable routers) {
+        guard.hear(() -> hearing.execute(routers));
+    }
+
     private OrderSession session() {
         return Objects.requireNonNull(session);
     }
@@ -109,51 +118,51 @@ public final class GuardedOrders implements OrderSession {
     private final class Heard implements Listener {
         @Override
         public void loggedOn(long venueMicros) {
-            guard.hear(() -> router.loggedOn(venueMicros));
+            hear(() -> router.loggedOn(venueMicros));
         }
 
         @Override
         public void balance(long cashMicros, long freeMicros) {
-            guard.hear(() -> router.balance(cashMicros, freeMicros));
+            hear(() -> router.balance(cashMicros, freeMicros));
         }
 
         @Override
         public void heartbeat(long venueMicros) {
-            guard.hear(() -> router.heartbeat(venueMicros));
+            hear(() -> router.heartbeat(venueMicros));
         }
 
         @Override
         public void report(VenueReport report) {
             Objects.requireNonNull(report.childId());
-            guard.hear(() -> router.report(report));
+            hear(() -> router.report(report));
         }
 
         @Override
         public void reports(List<VenueReport> reports) {
             reports.forEach(report -> Objects.requireNonNull(report.childId()));
-            guard.hear(() -> router.reports(reports));
+            hear(() -> router.reports(reports));
         }
 
         @Override
         public void statusPage(StatusPage page) {
             page.children().forEach(child -> Objects.requireNonNull(child.childId()));
-            guard.hear(() -> router.statusPage(page));
+            hear(() -> router.statusPage(page));
         }
 
         @Override
         public void correctionPage(CorrectionPage page) {
             page.reports().forEach(report -> Objects.requireNonNull(report.childId()));
-            guard.hear(() -> router.correctionPage(page));
+            hear(() -> router.correctionPage(page));
         }
 
         @Override
         public void pageRefused(VenueReport.Trouble trouble) {
-            guard.hear(() -> router.pageRefused(trouble));
+            hear(() -> router.pageRefused(trouble));
         }
 
         @Override
         public void closed(String why) {
-            guard.hear(() -> router.closed(why));
+            hear(() -> router.closed(why));
         }
     }
 }

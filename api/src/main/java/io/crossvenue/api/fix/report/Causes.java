@@ -44,6 +44,7 @@ final class Causes {
             case FILL_CAP -> "reached the cap on fills";
             case NO_FUNDS -> "the size within the limit is on a venue where the desk has too little cash";
             case NOTHING_TO_CLOSE -> "nothing is left to close";
+            case ROUTER_ERROR -> "the router failed on this order";
             case LEASE -> "its lease has lapsed";
             case KILL_SWITCH -> "kill switch";
             case EXPIRY -> "reached its ExpireTime";

@@ -82,6 +82,11 @@ public final class Decisions {
         listener.entryWanted();
     }
 
+    /** See {@link LeaderListener#guard}. */
+    public void guard(Runnable work) {
+        listener.guard(work);
+    }
+
     public void whenCommitted(Runnable task) {
         listener.whenCommitted(task);
     }

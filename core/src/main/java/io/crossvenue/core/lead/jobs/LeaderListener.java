@@ -29,6 +29,21 @@ public interface LeaderListener {
         return 0;
     }
 
+    /** Asked once, by each new leader or standby. */
+    default LeaderFailures failures() {
+        return new LeaderFailures();
+    }
+
+    /** The planner has thrown. If this returns, the order is stopped and the leader carries on. */
+    default void planFailed(Order order, RuntimeException failure) {
+        throw failure;
+    }
+
+    /** Runs what the leader does when a book calls it, so that a throw is known as the leader's. */
+    default void guard(Runnable work) {
+        work.run();
+    }
+
     /** Runs the task once all that has been proposed is committed, and a majority has shown that we still lead. */
     void whenCommitted(Runnable task);
 

@@ -5,7 +5,10 @@ import io.crossvenue.core.Time;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
 import io.crossvenue.core.ledger.Ledger;
+import io.crossvenue.core.ledger.OrderEdit;
+import io.crossvenue.core.ledger.ShardCommand;
 import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.Stop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,6 +22,8 @@ public final class Proposals {
     /** Commands share an entry's time for no longer than this, however long a starved or paused leader takes to log them. */
     private static final long SHARED_MICROS = 50_000;
 
+    public final LeaderFailures failures;
+
     private final Time time;
     private final Runnable wanted;
     /** Until {@link #begin}, the committed ledger itself. */
@@ -29,7 +34,8 @@ public final class Proposals {
     private List<Command> batch = new ArrayList<>();
     private long batchMicros;
 
-    public Proposals(Ledger committed, Time time, Runnable wanted) {
+    public Proposals(Ledger committed, Time time, Runnable wanted, LeaderFailures failures) {
+        this.failures = failures;
         ahead = committed;
         this.time = time;
         this.wanted = wanted;
@@ -66,6 +72,15 @@ public final class Proposals {
         batch.add(command);
         wanted.run();
         return true;
+    }
+
+    /** Stops an order for a bug of the router's own, and tells the operators what follows from it. */
+    public void stopFailed(Order order, String outcome) {
+        propose(new OrderEdit.StopOrder(order.number(), Stop.ROUTER_ERROR, ""));
+        propose(new ShardCommand.Alert(
+                "router",
+                "%s: the router failed on this order (%s, %s), so %s. Report the error in the router's log as a bug."
+                        .formatted(order.id(), order.key().trader(), order.key().contract(), outcome)));
     }
 
     public boolean isEmpty() {

@@ -153,7 +153,7 @@ public final class ContractQueue implements Book.Watcher {
     void watch() {
         watching = true;
         for (Book book : books()) {
-            book.watch(this);
+            book.watch(new GuardedWatcher(this, context.decisions));
             book.watchOffers(lowestSell, highestBuy);
         }
         startRounds();
@@ -231,7 +231,7 @@ public final class ContractQueue implements Book.Watcher {
         ours.queueShowed(maker, price, sizeBefore);
         if (level.total() > size) {
             level.eachOver(size, context.liquidity.gateway(book)::suspect);
-            book.feed().afterBatch(() -> ours.doubtShortfall(book, maker, price));
+            book.feed().afterBatch(() -> context.decisions.guard(() -> ours.doubtShortfall(book, maker, price)));
         }
         // A snapshot fills an emptied book, so it does not say what the level had before.
         long before = book.stale() ? size : sizeBefore;
@@ -350,13 +350,17 @@ public final class ContractQueue implements Book.Watcher {
     }
 
     private Moves.Review review(Place place, boolean sparing) {
-        Moves.Review outcome = context.routing.moves.review(order(place), sparing);
+        Moves.Review outcome = context.proposals.failures.askAt(
+                order(place), () -> context.routing.moves.review(order(place), sparing));
         if (outcome == Moves.Review.HAS_FREE_SIZE) {
             offering = true;
             boolean takes =
                     sendsNow(context.decisions.reviews, place) || context.routing.scheduler.waitsToTake(place.order());
             offering = false;
-            outcome = takes ? outcome : context.routing.moves.reviewResting(order(place), sparing);
+            outcome = takes
+                    ? outcome
+                    : context.proposals.failures.askAt(
+                            order(place), () -> context.routing.moves.reviewResting(order(place), sparing));
         }
         if (outcome == Moves.Review.MOVED) {
             movesSinceRound++;

@@ -34,6 +34,9 @@ public record ChildEnds(
     /** Call it once the ledger holds the child's end, and before its gateway forgets it. */
     public void ended(long number, Child child, Moment when) {
         Order order = proposals.order(number);
+        if (!proposals.failures.careOf(order).routed()) {
+            return;
+        }
         effects.ended(order, child, when);
         if (!child.intent().resting()) {
             reserved.takerPassed(order, child.venue());

@@ -28,7 +28,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +61,7 @@ public final class Routing implements Decisions.Decider {
     private final Tactics tactics;
     private final Time time;
     private final Consumer<RoutingEvent> events;
-    private final BooleanSupplier deskCaughtUp;
+    private final LeaderListener listener;
 
     public Routing(
             Proposals proposals,
@@ -79,7 +78,7 @@ public final class Routing implements Decisions.Decider {
         this.tactics = tactics;
         this.time = time;
         events = listener::count;
-        deskCaughtUp = listener::deskCaughtUp;
+        this.listener = listener;
         scheduler = new OrderScheduler(proposals, liquidity, tactics, time, decisions::attend);
         RestingPlacement resting = new RestingPlacement(liquidity);
         reserved = new ReservedPrices(liquidity, scheduler, time);
@@ -178,9 +177,13 @@ public final class Routing implements Decisions.Decider {
     @Override
     public void decide(long number) {
         Order order = proposals.ledger().orders().byNumber(number);
-        if (order == null) {
-            return;
+        if (order != null && proposals.failures.careOf(order).routed()) {
+            proposals.failures.at(order, () -> decide(order));
         }
+    }
+
+    private void decide(Order order) {
+        long number = order.number();
         Command swept = proposals.ledger().kills().stopOf(order);
         if (swept != null) {
             proposals.propose(swept);
@@ -238,7 +241,7 @@ public final class Routing implements Decisions.Decider {
         }
         if (routes && inTime && proposals.ledger().history().holds(order)) {
             awaitLists(order, work, leftNs);
-        } else if (routes && inTime && !deskCaughtUp.getAsBoolean()) {
+        } else if (routes && inTime && !listener.deskCaughtUp()) {
             scheduler.later(order, work, RETRY_NS);
         } else if (routes && inTime) {
             return route(proposals.order(order.number()), work);
@@ -278,7 +281,7 @@ public final class Routing implements Decisions.Decider {
         Set<Long> served = new HashSet<>(0);
         boolean patientServed = hadItsTurn;
         while (true) {
-            List<PlanStep> plan = planner.plan(order, scheduler.taker(order, work, size));
+            List<PlanStep> plan = plan(order, work, size);
             events.accept(RoutingEvent.ORDER_PLANNED);
             long earlier = SideQueue.NOBODY;
             long bestCost = Long.MAX_VALUE;
@@ -306,6 +309,18 @@ public final class Routing implements Decisions.Decider {
             if (work.arrival != null) {
                 work.arrival = survey.plan(order.key().trader(), order.key().contract(), order.terms());
             }
+        }
+    }
+
+    /** A plan changes nothing, so one that fails harms no other order. */
+    private List<PlanStep> plan(Order order, OrderWork work, long size) {
+        try {
+            return planner.plan(order, scheduler.taker(order, work, size));
+        } catch (RuntimeException failure) {
+            listener.planFailed(order, failure);
+            proposals.stopFailed(order, "it is cancelled");
+            scheduler.later(order, work, 0); // That decision cancels its children.
+            return List.of();
         }
     }
 

@@ -70,11 +70,19 @@ public final class ArchiveLookup {
 
     /** For the leader's own use. */
     public <T> void read(Function<FinishedOrders, T> read, ArchiveReader.Then<T> then, Consumer<Refusal> failed) {
-        forLeader.read(read, term::leading, then, failed);
+        forLeader.read(
+                read,
+                term::leading,
+                (found, through) -> term.guard(() -> then.accept(found, through)),
+                refusal -> term.guard(() -> failed.accept(refusal)));
     }
 
     /** A refusal waits like any answer, since it may rest on something not yet committed. */
     public void orRefuse(Caller caller, Runnable work) {
+        term.guard(() -> attempt(caller, work));
+    }
+
+    private void attempt(Caller caller, Runnable work) {
         long progress = term.leader.ahead().progress();
         try {
             work.run();
@@ -93,10 +101,8 @@ public final class ArchiveLookup {
                 halfDone ? Refusal.Kind.OUTCOME_UNKNOWN : Refusal.Kind.UNAVAILABLE,
                 "the shard's leader failed on this request, and has logged why"));
         caller.flush();
-        if (failure instanceof Invariant.Broken) {
-            throw failure;
-        } else if (halfDone) {
-            term.stepDown();
+        if (halfDone || failure instanceof Invariant.Broken) {
+            throw failure; // It ends the term.
         }
     }
 

@@ -7,6 +7,7 @@ import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.VenueTerms;
 import io.crossvenue.core.gateway.Gateway;
 import io.crossvenue.core.lead.Leader;
+import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.lead.jobs.LeaderListener;
 import io.crossvenue.core.ledger.Ledger;
 import io.crossvenue.core.ledger.ShardCommand;
@@ -16,6 +17,7 @@ import io.crossvenue.core.venue.VenueReport;
 import io.crossvenue.platform.Loop;
 import io.crossvenue.replication.Membership;
 import io.crossvenue.replication.Replica;
+import io.crossvenue.router.RouterEvent;
 import io.crossvenue.router.RouterSettings;
 import io.crossvenue.router.call.Caller;
 import io.crossvenue.router.call.Notice;
@@ -34,12 +36,16 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * This replica's time as leader. It takes the {@link Leader}'s entries to the log, holds answers back until what they
  * rest on is committed, and ends the leader's timers and venue sessions with it.
  */
 public final class LeaderTerm implements LeaderListener, Time {
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
+
     /** Past this many entries that have not committed, new orders are refused. */
     private static final int IN_FLIGHT_MAX = 5_000;
 
@@ -48,6 +54,8 @@ public final class LeaderTerm implements LeaderListener, Time {
     public final DeskCatchUp deskCatchUp;
 
     private final RouterContext context;
+    private final LeaderFailures failures;
+    private final TermGuard guard;
     private final Loop loop;
     private final Replica replica;
     private final int shard;
@@ -67,7 +75,7 @@ public final class LeaderTerm implements LeaderListener, Time {
     private Runnable stopAlerting = () -> {};
     private boolean cancelling;
     private boolean flushing;
-    private boolean over;
+    private Runnable onFailure = () -> {};
 
     /** Hears {@link LeaderListener#findArchived}. */
     public interface Unheld {
@@ -81,7 +89,10 @@ public final class LeaderTerm implements LeaderListener, Time {
             Replica replica,
             Ledger committed,
             Market market,
-            DeskCatchUp deskCatchUp) {
+            DeskCatchUp deskCatchUp,
+            LeaderFailures failures) {
+        this.failures = failures;
+        guard = new TermGuard(context.host(), this::failed);
         this.deskCatchUp = deskCatchUp;
         this.context = context;
         this.loop = loop;
@@ -136,7 +147,7 @@ public final class LeaderTerm implements LeaderListener, Time {
                         this,
                         leader.gateway(name),
                         venue.adapter().pace(),
-                        context.dialer(loop, shard, venue, terms.logonName(), reports),
+                        context.dialer(loop, shard, venue, terms.logonName(), reports, guard),
                         this::whenConfirmed,
                         task -> ifOthersLoggedOn(name, task),
                         text -> alert(name, text));
@@ -238,8 +249,9 @@ public final class LeaderTerm implements LeaderListener, Time {
         replica.stepDown(number);
     }
 
-    boolean leading() {
-        return !over;
+    /** A standby counts too. */
+    public boolean leading() {
+        return !guard.over();
     }
 
     boolean overloaded() {
@@ -247,11 +259,39 @@ public final class LeaderTerm implements LeaderListener, Time {
     }
 
     Runnable whileLeading(Runnable task) {
-        return () -> {
-            if (!over) {
-                task.run();
-            }
-        };
+        return () -> guard.execute(task);
+    }
+
+    /** Every way into the leader goes through this. It does nothing once the term is over. */
+    @Override
+    public void guard(Runnable work) {
+        guard.execute(work);
+    }
+
+    /** The task runs in a later turn, if a throw has spoiled this term or standby. */
+    public void onFailure(Runnable task) {
+        onFailure = task;
+    }
+
+    @Override
+    public LeaderFailures failures() {
+        return failures;
+    }
+
+    @Override
+    public void planFailed(Order order, RuntimeException failure) {
+        if (!context.host().survivesBugs()) {
+            throw failure;
+        }
+        LOG.error("Shard {}: planning {} failed, so that order is stopped", shard, order.id(), failure);
+        context.host().count(RouterEvent.PLAN_FAILED);
+    }
+
+    private void failed(Throwable failure) {
+        LOG.error("Shard {}: its {} failed, and is replaced", shard, number == 0 ? "standby" : "leader", failure);
+        context.host().count(RouterEvent.LEADER_FAILED);
+        failures.ended(failure);
+        loop.execute(onFailure);
     }
 
     /** From any thread. */
@@ -260,7 +300,7 @@ public final class LeaderTerm implements LeaderListener, Time {
     }
 
     public void end() {
-        over = true;
+        guard.end();
         loop.restBetweenTurns(Loop.Rest.NONE);
         stopAlerting.run();
         leader.close();
@@ -288,7 +328,11 @@ public final class LeaderTerm implements LeaderListener, Time {
     @Override
     public void findArchived(
             long order, String venue, VenueReport.Found report, BiConsumer<@Nullable Order, Long> then) {
-        unheld.find(order, venue, report, then);
+        unheld.find(
+                order,
+                venue,
+                report,
+                (found, through) -> failures.atFinishedChild(report.childId(), () -> then.accept(found, through)));
     }
 
     @Override
@@ -313,7 +357,11 @@ public final class LeaderTerm implements LeaderListener, Time {
 
     @Override
     public void inSlices(BooleanSupplier step) {
-        loop.inSlices(step.getClass(), () -> !over && step.getAsBoolean());
+        loop.inSlices(step.getClass(), () -> {
+            boolean[] more = {false};
+            guard.execute(() -> more[0] = step.getAsBoolean());
+            return more[0];
+        });
     }
 
     /** Children wait for each commit, so the leader does not rest while one is under way. Nor does a follower, ever. */
@@ -348,7 +396,8 @@ public final class LeaderTerm implements LeaderListener, Time {
         if (!slices.isEmpty()) {
             for (int i = 0; i < slices.size(); i++) {
                 inFlight.add(i == slices.size() - 1 ? tasks : new ArrayList<>());
-                replica.propose(number, slices.get(i));
+                byte[] slice = slices.get(i);
+                guard.unguarded(() -> replica.propose(number, slice));
             }
         } else if (!tasks.isEmpty()) {
             // Nothing to log, so no commit will show that we still lead.

@@ -29,6 +29,7 @@ import io.crossvenue.router.venues.SeverableNetwork;
 import io.crossvenue.router.venues.SlowNetwork;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -95,7 +96,12 @@ public record RouterContext(
 
     /** Opens connections for a shard's order session at a venue. */
     public Function<OrderSession.Listener, OrderSession> dialer(
-            Loop loop, int shard, RouterSettings.VenueEndpoint venue, String logonName, ReportBacklog backlog) {
+            Loop loop,
+            int shard,
+            RouterSettings.VenueEndpoint venue,
+            String logonName,
+            ReportBacklog backlog,
+            Executor hearing) {
         return listener -> new GuardedOrders(
                 new VenueAccess(
                         venue.address(),
@@ -106,6 +112,7 @@ public record RouterContext(
                         clock.ofCluster()::micros),
                 (access, guarded) -> venue.adapter().openOrders(access, shard, guarded),
                 listener,
+                hearing,
                 thrown -> adapterFaults.add(venue.terms().name(), "order session", thrown, loop.nowNs()));
     }
 

@@ -84,9 +84,9 @@ final class LeaderService {
 
     void take(Caller caller) {
         if (helpsCatchUp(caller)) {
-            serve(caller);
+            term.guard(() -> serve(caller));
         } else {
-            term.deskCatchUp.whenCaughtUp(() -> admit(caller));
+            term.deskCatchUp.whenCaughtUp(() -> term.guard(() -> admit(caller)));
         }
     }
 

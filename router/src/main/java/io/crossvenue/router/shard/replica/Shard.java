@@ -4,6 +4,7 @@ import io.crossvenue.core.Invariant;
 import io.crossvenue.core.Refusal;
 import io.crossvenue.core.RoutingEvent;
 import io.crossvenue.core.desk.Desk;
+import io.crossvenue.core.lead.jobs.LeaderFailures;
 import io.crossvenue.core.ledger.AppliedEntry;
 import io.crossvenue.core.ledger.Command;
 import io.crossvenue.core.ledger.CommandBatch;
@@ -144,12 +145,13 @@ public final class Shard implements StateMachine {
                         CallEnvelope.service(ids.shard()),
                         loop,
                         () -> EncodedLink.handler(CallEnvelope.class, fronts.accept()));
+        LeaderFailures failures = new LeaderFailures();
         termStart = new TermStart(
                 context,
                 loop,
                 ids.shard(),
                 replica,
-                () -> new LeaderTerm(context, loop, replica, ledger, market, deskCatchUp),
+                () -> new LeaderTerm(context, loop, replica, ledger, market, deskCatchUp, failures),
                 this::serve);
         replication.peers().serve(DeskNews.service(ids.shard()), loop, deskSource::accept);
     }
@@ -175,9 +177,7 @@ public final class Shard implements StateMachine {
     /** The router has heard of a newer desk. */
     public void deskHeard(Desk desk) {
         newestDesk = desk;
-        if (service != null) {
-            service.desk.heard(desk);
-        }
+        ifLeading(leading -> leading.desk.heard(desk));
     }
 
     @Override
@@ -193,14 +193,14 @@ public final class Shard implements StateMachine {
         LeaderService leading = service;
         if (leading != null) {
             Invariant.check(term == leading.term.number(), "a leader applied an entry of another term");
-            leading.term.send(applied.accepted());
+            leading.term.guard(() -> leading.term.send(applied.accepted()));
         }
         reads.applied(applied.changed());
         if (applied.rulesChanged()) {
             fronts.announce(); // Before any answer or later change, so that a front knows when its desk is behind.
         }
         if (leading != null) {
-            leading.term.applied();
+            leading.term.guard(leading.term::applied);
         }
         applied.ended().forEach(archive::add);
         archive.addedThrough(ledger.version());
@@ -255,9 +255,7 @@ public final class Shard implements StateMachine {
     /** Goes on without the finished orders that no replica has. Returns whether there were any. */
     public boolean acceptLoss() {
         boolean accepted = archive.acceptLoss();
-        if (service != null) {
-            service.history.archiveLost(archive.lostThrough());
-        }
+        ifLeading(leading -> leading.history.archiveLost(archive.lostThrough()));
         return accepted;
     }
 
@@ -292,9 +290,7 @@ public final class Shard implements StateMachine {
 
     @Override
     public void lossWarningsChanged() {
-        if (service != null) {
-            service.history.start(replica.lossWarnings(), lastEntryMicros);
-        }
+        ifLeading(leading -> leading.history.start(replica.lossWarnings(), lastEntryMicros));
     }
 
     @Override
@@ -353,10 +349,17 @@ public final class Shard implements StateMachine {
         market.follow(ledger.desk());
         feeds.subscribe();
         deskSource.publish();
-        if (service != null) {
-            service.term.logOn(ledger.desk());
-            service.history.rulesChanged();
-            service.term.leader.reconsider();
+        ifLeading(leading -> {
+            leading.term.logOn(ledger.desk());
+            leading.history.rulesChanged();
+            leading.term.leader.reconsider();
+        });
+    }
+
+    private void ifLeading(Consumer<LeaderService> work) {
+        LeaderService leading = service;
+        if (leading != null) {
+            leading.term.guard(() -> work.accept(leading));
         }
     }
 

@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 final class TermStart {
     private static final Logger LOG = LoggerFactory.getLogger(TermStart.class);
     private static final long CLOCK_POLL_NS = 2 * Time.MILLIS;
+    private static final long STAND_BY_AGAIN_NS = 100 * Time.MILLIS;
     private static final long HAND_OVER_AFTER_NS = 500 * Time.MILLIS;
 
     private final RouterContext context;
@@ -50,7 +51,7 @@ final class TermStart {
         this.replica = replica;
         this.newTerm = newTerm;
         this.serve = serve;
-        latest = newTerm.get();
+        latest = newStandby();
         standby = latest;
     }
 
@@ -59,8 +60,9 @@ final class TermStart {
     }
 
     void follow(List<Order> changed) {
-        if (standby != null) {
-            changed.forEach(standby.leader::follow);
+        LeaderTerm next = standby;
+        if (next != null) {
+            next.guard(() -> changed.forEach(next.leader::follow));
         }
     }
 
@@ -69,8 +71,18 @@ final class TermStart {
         if (standby != null) {
             standby.end();
         }
-        standby = newTerm.get();
+        standby = newStandby();
         latest = standby;
+    }
+
+    private LeaderTerm newStandby() {
+        LeaderTerm term = newTerm.get();
+        term.onFailure(() -> loop.schedule(STAND_BY_AGAIN_NS, () -> {
+            if (term.equals(standby)) {
+                standBy();
+            }
+        }));
+        return term;
     }
 
     void standByIfSpent() {
@@ -114,11 +126,17 @@ final class TermStart {
                 shard,
                 number,
                 ledger.orders().openCount());
+        if (!latest.leading()) {
+            standBy();
+        }
         LeaderTerm term = Objects.requireNonNull(standby);
         standby = null;
-        term.begin(number);
         abandon = term::end;
-        serveOnceInherited(term);
+        term.onFailure(term::stepDown);
+        term.guard(() -> {
+            term.begin(number);
+            serveOnceInherited(term);
+        });
     }
 
     private void serveOnceInherited(LeaderTerm term) {

@@ -1,0 +1,88 @@
+package io.crossvenue.lab.history;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.crossvenue.core.lead.jobs.Tactics;
+import io.crossvenue.core.order.Amendment;
+import io.crossvenue.core.order.Order;
+import io.crossvenue.core.order.OrderRef;
+import io.crossvenue.core.order.Status;
+import io.crossvenue.core.order.Stop;
+import io.crossvenue.router.RouterEvent;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A bug that one order trips ends that order, and at most some terms. */
+class LeaderFailuresTest {
+    private final Routers routers = Routers.trading(1);
+    /** The router throws whenever it asks about a venue for the order named "bad" from within this class. */
+    private String failingIn = "";
+
+    @BeforeEach
+    void plantTheBug() {
+        routers.world.survivesBugs = true;
+        routers.tactics = new Tactics() {
+            @Override
+            public boolean mayUse(Order order, String venue) {
+                if (order.key().clientOrderId().equals("bad") && calledFrom(failingIn)) {
+                    throw new IllegalStateException("a planted bug");
+                }
+                return true;
+            }
+        };
+        routers.nodes.forEach(node -> node.host.kill());
+        routers.nodes.forEach(Routers.Node::start);
+        routers.awaitReady();
+    }
+
+    @Test
+    void aPlanThatFailsEndsItsOrderAndNoTerm() {
+        routers.rest("bad");
+        routers.rest("other");
+        long term = routers.leader().status().term();
+        failingIn = "OrderPlanner";
+
+        amendBad(200_00, 4_000);
+
+        assertOnlyBadEnds();
+        assertThat(routers.leader().status().term()).isEqualTo(term);
+        assertThat(routers.count(RouterEvent.PLAN_FAILED)).isEqualTo(1);
+    }
+
+    @Test
+    void aDecisionThatFailsIsNeverLoggedAndEndsTheTerm() {
+        routers.rest("bad");
+        long term = routers.leader().status().term();
+        routers.rest("other");
+        failingIn = "ChildRecalls";
+
+        amendBad(100_00, 4_500);
+
+        assertOnlyBadEnds();
+        assertThat(routers.order("bad").terms().limit()).isEqualTo(4_000);
+        assertThat(routers.leader().status().term()).isGreaterThan(term);
+        assertThat(routers.count(RouterEvent.LEADER_FAILED)).isBetween(1L, 3L);
+    }
+
+    private void amendBad(long size, int limit) {
+        routers.result(routers.send(front -> front.amend(
+                        Routers.ANN, new OrderRef.ByKey(Routers.key("bad")), new Amendment("a1", size, limit)))
+                .handle((order, refused) -> true));
+    }
+
+    private void assertOnlyBadEnds() {
+        routers.runFor(5_000);
+        assertThat(routers.nodes).allMatch(node -> node.host.alive());
+        assertThat(routers.order("bad").status()).isEqualTo(Status.CANCELLED);
+        assertThat(routers.order("bad").stop()).isEqualTo(Stop.ROUTER_ERROR);
+        assertThat(routers.order("other").isFinal()).isFalse();
+        assertThat(routers.liveAtVenue()).isEqualTo(1);
+        assertThat(routers.trade("good", 5).filled()).isEqualTo(5_00);
+        assertThat(routers.count(RouterEvent.STATE_DIFFERED)).isZero();
+    }
+
+    private static boolean calledFrom(String type) {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> frame.getClassName().endsWith("." + type)));
+    }
+}
