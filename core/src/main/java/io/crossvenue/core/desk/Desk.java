@@ -144,13 +144,17 @@ public final class Desk {
         DeskGuards.requireStillAt(history, revision(), revision.parentHash());
         DeskGuards.check(history, revision.change());
         Desk next = saved().unchecked(revision);
-        DeskChanges.each(revision.change(), DeskChange.PutContracts.class)
-                .forEach(put -> next.checkListings(put.contracts()));
-        SizeSteps.check(next, revision.change(), revision.atMicros());
+        next.checkTerms(revision.change(), revision.atMicros());
         if (DeskChanges.each(revision.change(), DeskChange.Late.class).findAny().isEmpty()) {
             saved().requireOperatorIn(next);
         }
         return next;
+    }
+
+    /** Throws a {@link Refusal} if the change, which this desk already has, left listings or size steps that do not fit. */
+    void checkTerms(DeskChange change, long atMicros) {
+        DeskChanges.each(change, DeskChange.PutContracts.class).forEach(put -> checkListings(put.contracts()));
+        SizeSteps.check(this, change, atMicros);
     }
 
     private void requireOperatorIn(Desk next) {
@@ -191,10 +195,14 @@ public final class Desk {
      * unknown from then on, and so are left out, as is whatever is said of them.
      */
     Desk recalling(Revision revision) {
+        return recalling(revision.change(), revision.atMicros());
+    }
+
+    Desk recalling(DeskChange change, long atMicros) {
         Desk next = copy();
-        DeskChanges.each(revision.change(), DeskChange.class).forEach(part -> {
+        DeskChanges.each(change, DeskChange.class).forEach(part -> {
             if (!(part instanceof DeskChange.Abridged rows)) {
-                next.applyIfPossible(part, revision.atMicros());
+                next.applyIfPossible(part, atMicros);
             } else if (rows.what().equals(DeskChange.Abridged.CONTRACTS)) {
                 next.contracts = ContractTable.EMPTY;
             } else if (rows.what().equals(DeskChange.Abridged.TRADERS)) {

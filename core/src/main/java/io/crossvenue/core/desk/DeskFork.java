@@ -33,8 +33,50 @@ final class DeskFork {
     DeskFork(Desk kept, Desk lost) {
         this.kept = kept;
         this.lost = lost;
-        shared = kept.past().lastSharedWith(lost.past());
+        shared = lastShared(kept.past(), lost.past());
         later = kept.past().after(shared).stream().filter(this::outweighs).toList();
+    }
+
+    /**
+     * After thousands of revisions, the lost branch has dropped the lines around the fork. Shard 0 made its own revisions
+     * after all of the lost ones, so those that are older than the next line which the lost branch has are shared.
+     */
+    private static int lastShared(DeskHistory kept, DeskHistory lost) {
+        int known = kept.lastSharedWith(lost);
+        return lost.after(known).stream()
+                .limit(1)
+                .flatMap(next -> kept.after(known).stream()
+                        .takeWhile(own -> own.number() < next.number() && own.atMicros() < next.atMicros()))
+                .mapToInt(Revision::number)
+                .max()
+                .orElse(known);
+    }
+
+    /** When the last revision that both have was made; 0 if there is none. */
+    long atMicros() {
+        return kept.history().stream()
+                .filter(revision -> revision.number() <= shared)
+                .mapToLong(Revision::atMicros)
+                .max()
+                .orElse(0);
+    }
+
+    /** Shard 0's own revisions. */
+    RevisionSpan later() {
+        return new RevisionSpan(later, kept.past().after(shared).size() == kept.revision() - shared);
+    }
+
+    /** The lost revisions that no earlier repair has taken in. A mend that repeats some of those counts as a gap. */
+    RevisionSpan missed() {
+        int taken = lost.past().lines().stream()
+                .map(DeskHistory.Line::version)
+                .filter(kept.past()::hasRepaired)
+                .mapToInt(DeskVersion::revision)
+                .reduce(shared, Math::max);
+        List<Revision> missed = lost.past().after(taken).stream()
+                .filter(revision -> DeskHistory.repairedBy(revision).noneMatch(kept.past()::hasRepaired))
+                .toList();
+        return new RevisionSpan(missed, missed.size() == lost.revision() - taken);
     }
 
     /** The number of the last revision that both have. */

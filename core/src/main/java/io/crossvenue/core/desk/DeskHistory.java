@@ -127,7 +127,12 @@ public final class DeskHistory {
     public boolean supersedes(DeskVersion other) {
         return includes(other)
                 || (other.revision() < version().revision() && versionAt(other.revision()) == null)
-                || repaired.contains(other);
+                || hasRepaired(other);
+    }
+
+    /** Whether that version is of a lost branch, which a repair has taken in. */
+    boolean hasRepaired(DeskVersion other) {
+        return repaired.contains(other);
     }
 
     /** Every revision since that version, or null if it did not lead here or some have been dropped. */

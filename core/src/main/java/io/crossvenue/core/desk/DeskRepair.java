@@ -1,13 +1,13 @@
 package io.crossvenue.core.desk;
 
-import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Time;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,15 +31,12 @@ public final class DeskRepair {
     private final DeskFork fork;
     private final DeskChange since;
     private final DeskChange ordered;
-    private final List<DeskChange> changes = new ArrayList<>();
-    private final List<String> restored = new ArrayList<>();
-    private final List<String> leftOut = new ArrayList<>();
-    private Desk repaired;
+    private final RepairDraft draft;
 
     private DeskRepair(Desk kept, Desk lost) {
         this.kept = kept;
         this.lost = lost;
-        repaired = kept;
+        draft = new RepairDraft(kept);
         fork = new DeskFork(kept, lost);
         since = fork.since();
         ordered = fork.ordered();
@@ -84,35 +81,30 @@ public final class DeskRepair {
             restoreAll();
         }
         String note = "shard 0 had lost revisions " + (fork.shared() + 1) + " to " + lost.revision()
-                + " of the desk, as after a restore. Put back: "
-                + (restored.isEmpty() ? "nothing" : String.join(", ", restored)) + "."
-                + (leftOut.isEmpty() ? "" : " Not put back: " + String.join("; ", leftOut) + ".")
+                + " of the desk, as after a restore. " + draft.summary()
                 + " What was changed since then stands. Check contracts, traders, keys, limits and kill switches";
+        List<DeskChange> changes = new ArrayList<>(draft.changes());
         changes.add(0, new DeskChange.IfStillAt(kept.version()));
         changes.add(1, new DeskChange.Repaired(source, note, lostVersionsBeside(source)));
         return new DeskChange.Together(List.copyOf(changes));
     }
 
     private void restoreAll() {
-        restoreVenues();
-        restoreContracts();
-        restoreResults();
-        restoreAdjustments();
+        FreedNameRepair freed = new FreedNameRepair(kept, lost, fork, draft);
+        freed.restore();
+        new ContractRepair(kept, lost, fork, draft, freed).restore();
         boolean keysRestored = restoreTraders();
         Limits limits = limitsSet().contains("") ? fork.limits() : lost.limits();
         if (!limits.equals(kept.limits())) {
-            restore("the desk's limits", new DeskChange.SetLimits("", limits));
+            draft.restore("the desk's limits", new DeskChange.SetLimits("", limits));
         }
         restoreKills();
+        restoreMissedKills();
         if (!keysRestored) {
-            restore("a stop of the desk, since revoked keys may work", new DeskChange.SetKill(Kill.DESK, true));
+            draft.restore("a stop of the desk, since revoked keys may work", new DeskChange.SetKill(Kill.DESK, true));
         }
-        if (!fork.unmerged().isEmpty()) {
-            leftOut.add(
-                    fork.unmerged().stream().limit(DeskChanges.NAMED_ROWS_MAX).collect(Collectors.joining(", "))
-                            + (fork.unmerged().size() > DeskChanges.NAMED_ROWS_MAX ? " and more" : "")
-                            + ", because shard 0 has other values, which may be newer");
-        }
+        draft.leaveOut("", fork.unmerged().stream(), "shard 0 has other values, which may be newer");
+        freed.nameUncertainEnds();
     }
 
     /** A shard that has only some of the lost revisions needs no repair of its own, which could undo the later ones. */
@@ -124,85 +116,6 @@ public final class DeskRepair {
         return Stream.concat(own, mended.limit(LOST_VERSIONS_MAX))
                 .filter(version -> !version.equals(source))
                 .toList();
-    }
-
-    private void restoreVenues() {
-        Stream<VenueTerms> venues = lost.venues().stream()
-                .map(other -> {
-                    VenueTerms own = kept.venue(other.name());
-                    return own == null || own.equals(other) ? other : fork.venue(own, other);
-                })
-                .filter(venue -> !venue.equals(kept.venue(venue.name())));
-        restoreRows("venue", DeskChange.PutVenues::new, venues);
-    }
-
-    private void restoreContracts() {
-        Set<String> changed = DeskChanges.each(since, DeskChange.PutContracts.class)
-                .flatMap(put -> put.contracts().stream())
-                .map(Contract::name)
-                .collect(Collectors.toSet());
-        boolean anyMayHaveChanged = hasAbridged(DeskChange.Abridged.CONTRACTS);
-        // First, since a retired contract's symbols may have passed to another.
-        restoreRows(
-                "retirement",
-                DeskChange.Retire::new,
-                lost.ends().retired().stream()
-                        .filter(retired -> kept.ends().retired(retired.contract()) == null)
-                        .filter(retired ->
-                                kept.contract(retired.contract()) == null || !changed.contains(retired.contract())));
-        Stream<Contract> contracts = lost.contracts().stream()
-                .filter(other -> kept.ends().retired(other.name()) == null)
-                .map(other -> {
-                    Contract own = kept.contract(other.name());
-                    return own == null || own.equals(other) || !(anyMayHaveChanged || changed.contains(own.name()))
-                            ? other
-                            : fork.contract(own, other);
-                })
-                .filter(contract -> !contract.equals(kept.contract(contract.name())));
-        restoreRows("contract", DeskChange.PutContracts::new, contracts);
-    }
-
-    /** Each word has its date, so the later of two stands. A withdrawal since the fork is later than all lost words. */
-    private void restoreResults() {
-        Set<String> withdrawn = DeskChanges.each(ordered, DeskChange.WithdrawResults.class)
-                .map(DeskChange.WithdrawResults::contract)
-                .collect(Collectors.toSet());
-        restoreRows(
-                "result",
-                DeskChange.Resolve::new,
-                lost.ends().payouts().stream()
-                        .filter(payout -> repaired.contract(payout.contract()) != null)
-                        .filter(payout -> !withdrawn.contains(payout.contract()))
-                        .filter(payout ->
-                                kept.ends().resolution(payout.contract()).isNews(payout)));
-    }
-
-    private void restoreAdjustments() {
-        restoreRows(
-                "adjustment",
-                DeskChange.Adjust::new,
-                lost.adjustments().all().stream()
-                        .filter(adjustment -> kept.adjustments().get(adjustment.id()) == null)
-                        .filter(adjustment -> !bookedAgain(adjustment.originalId()))
-                        .filter(adjustment -> repaired.contract(adjustment.contract()) != null));
-        lost.adjustments().all().stream()
-                .filter(other -> bookedAgain(other.id()))
-                .limit(DeskChanges.NAMED_ROWS_MAX)
-                .forEach(other -> leftOut.add("adjustment " + other.id() + ", because its id has been booked again"));
-    }
-
-    /** Whether the two branches have different adjustments under this id. */
-    private boolean bookedAgain(String id) {
-        Adjustment own = kept.adjustments().get(id);
-        Adjustment other = lost.adjustments().get(id);
-        return own != null && other != null && !own.sameTermsAs(other);
-    }
-
-    private <T> void restoreRows(String what, Function<List<T>, DeskChange> put, Stream<T> missing) {
-        List<T> rows = missing.toList();
-        if (!rows.isEmpty()) {
-            restore(count(rows, what), put.apply(rows));
-        }
     }
 
     /** Returns whether every revocation is in force again. */
@@ -245,16 +158,18 @@ public final class DeskRepair {
                         wanted -> parts.add(new DeskChange.RevokeKey(wanted.name(), ""))); // Or it would keep its keys.
         parts.add(new DeskChange.PutTraders(traders));
         boolean done = traders.isEmpty()
-                || restore("the keys, roles or limits of " + count(traders, "trader"), new DeskChange.Together(parts));
+                || draft.restore(
+                        "the keys, roles or limits of " + RepairDraft.count(traders, "trader"),
+                        new DeskChange.Together(parts));
         List<String> revoked = Stream.concat(
                         lost.revokedKeys(),
                         lost.traders().stream()
                                 .flatMap(trader -> trader.keyHashes().stream())
                                 .filter(key -> done))
-                .filter(key -> !repaired.revoked(key) && repaired.traderWithKeyHash(key) == null)
+                .filter(key -> !draft.desk().revoked(key) && draft.desk().traderWithKeyHash(key) == null)
                 .toList();
         if (!revoked.isEmpty()) {
-            restore(count(revoked, "revocation"), new DeskChange.PutRevokedKeys(revoked));
+            draft.restore(RepairDraft.count(revoked, "revocation"), new DeskChange.PutRevokedKeys(revoked));
         }
         return done;
     }
@@ -287,21 +202,31 @@ public final class DeskRepair {
                 .collect(Collectors.toSet());
         for (Kill kill : lost.kills()) {
             if (!kept.kills().contains(kill) && !turnedOff.contains(kill)) {
-                restore("the kill switch of " + kill.describe(), new DeskChange.SetKill(kill, true));
+                draft.restore("the kill switch of " + kill.describe(), new DeskChange.SetKill(kill, true));
             }
         }
     }
 
-    private boolean restore(String what, DeskChange change) {
-        try {
-            repaired = repaired.after(Revision.following(repaired.version(), 0, AUTHOR, 0, change));
-        } catch (Refusal refusal) {
-            leftOut.add(what + ", because " + refusal.detail());
-            return false;
+    /** A switch that went on and off again still ends the orders from before, on each shard that missed it. */
+    private void restoreMissedKills() {
+        Set<Kill> on = new HashSet<>();
+        Map<Kill, Long> lifted = new LinkedHashMap<>();
+        for (Revision revision : fork.missed().revisions()) {
+            DeskChanges.each(revision.change(), DeskChange.SetKill.class).forEach(set -> {
+                if (set.on()) {
+                    on.add(set.kill());
+                } else if (on.remove(set.kill()) && set.kill().scope() != Kill.Scope.VENUE) {
+                    lifted.merge(set.kill(), revision.atMicros(), Math::max);
+                }
+            });
+            DeskChanges.each(revision.change(), DeskChange.MissedKill.class)
+                    .forEach(missed -> lifted.merge(missed.kill(), missed.liftedAtMicros(), Math::max));
         }
-        changes.add(change);
-        restored.add(what);
-        return true;
+        draft.restoreRows(
+                "lifted kill",
+                DeskChange.Together::new,
+                lifted.entrySet().stream()
+                        .<DeskChange>map(lift -> new DeskChange.MissedKill(lift.getKey(), lift.getValue())));
     }
 
     /** The traders whose limits shard 0 has set since the fork. The empty name is the desk's. */
@@ -321,9 +246,5 @@ public final class DeskRepair {
                 .flatMap(put -> put.traders().stream())
                 .map(Trader::name)
                 .collect(Collectors.toCollection(HashSet::new));
-    }
-
-    private static String count(List<?> rows, String what) {
-        return rows.size() + " " + what + (rows.size() == 1 ? "" : "s");
     }
 }

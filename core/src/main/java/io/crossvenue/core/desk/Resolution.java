@@ -70,6 +70,30 @@ public record Resolution(List<Payout> words, List<Payout> replaced) {
         return history().noneMatch(old -> dated.replaces(old) && old.atMicros() >= dated.atMicros());
     }
 
+    /** Whether the other's newer words would change what any venue pays. */
+    boolean isCorrectedBy(Resolution other) {
+        Resolution both = this;
+        for (Payout word : other.history().toList()) {
+            both = both.with(word, 0);
+        }
+        for (String venue : other.history().map(Payout::venue).toList()) {
+            if (!priceOn(venue).equals(both.priceOn(venue))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private OptionalInt priceOn(String venue) {
+        Payout word = on(venue);
+        return word == null ? OptionalInt.empty() : OptionalInt.of(word.price());
+    }
+
+    /** Whether it has the word, or may have dropped it as too old. */
+    boolean mayHaveHad(Payout word) {
+        return replaced.size() == REPLACED_MAX || history().anyMatch(word::equals);
+    }
+
     /** As it stood just before that time. */
     public Resolution before(long micros) {
         Resolution then = NONE;

@@ -4,6 +4,7 @@ import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskChanges;
 import io.crossvenue.core.desk.DeskStaging;
+import io.crossvenue.core.desk.DeskSteps;
 import io.crossvenue.core.desk.DeskStop;
 import io.crossvenue.core.desk.Kill;
 import io.crossvenue.core.desk.Revision;
@@ -11,6 +12,7 @@ import io.crossvenue.core.order.Note;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.Stop;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** The part of a ledger that holds the desk, and does to the rest what each revision requires. */
 final class DeskRevisions {
@@ -91,12 +93,26 @@ final class DeskRevisions {
         for (Order order : Relisting.displaced(ledger.orders(), before, next, newest)) {
             ledger.stop(order, Stop.RELISTED, newest.by(), atMicros);
         }
-        List<String> retired = next.contractsChangedSince(before).stream()
-                .filter(name -> next.contract(name) == null)
-                .toList();
-        retired.forEach(ledger::forget);
-        ledger.positions().deskChanged(before, next, retired);
+        if (ledger.rules().atLeast(LedgerRules.FROM_0_6)) {
+            Desk last = before;
+            for (Desk step : DeskSteps.between(before, next, news)) {
+                // One that has left with no retirement was left out by a repair, and its positions stay.
+                changeBooks(last, step, step::knowsContract);
+                last = step;
+            }
+        } else {
+            changeBooks(before, next, name -> true);
+        }
         ledger.rulesChanged();
         return true;
+    }
+
+    private void changeBooks(Desk before, Desk next, Predicate<String> hasRetired) {
+        List<String> gone = next.contractsChangedSince(before).stream()
+                .filter(name -> next.contract(name) == null)
+                .toList();
+        gone.forEach(ledger::forget);
+        ledger.positions()
+                .deskChanged(before, next, gone.stream().filter(hasRetired).toList());
     }
 }

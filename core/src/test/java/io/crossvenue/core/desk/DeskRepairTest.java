@@ -12,12 +12,14 @@ import io.crossvenue.core.Fees;
 import io.crossvenue.core.Refusal;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class DeskRepairTest {
     private static final Kill ANN = new Kill(Kill.Scope.TRADER, "ann");
+    private static final DeskChange RETIRE = new DeskChange.Retire(List.of(new Retired("C0", 0)));
     private static final Limits TIGHT = new Limits(5, 0, 0, 0, 0, 0);
 
     @Test
@@ -146,8 +148,81 @@ class DeskRepairTest {
                 .singleElement()
                 .extracting(DeskChange.Repaired::note)
                 .asString()
-                .contains("revisions 3 to 4", "Not put back: 1 contract", "same symbol", "no operator");
+                .contains("revisions 3 to 4", "Not put back: contract C1", "same symbol", "no operator");
         assertThat(repair(kept, lost).kills()).containsExactly(Kill.DESK);
+    }
+
+    @Test
+    void aClashLeavesOutOnlyItsOwnContractWhosePositionsStay() {
+        ShardBooks healthy = new ShardBooks(
+                after(FIRST, contract("C1", "S1"), contract("C3", "S3")).history());
+        Desk lost = healthy.save("olga", adjust("a1", "C1")).desk();
+        ShardBooks first = new ShardBooks(FIRST.history())
+                .save("olga", contract("C2", "S1"))
+                .repair(lost);
+
+        healthy.adopt(first.desk());
+
+        assertThat(first.desk().contracts()).extracting(Contract::name).containsExactly("C0", "C2", "C3");
+        assertThat(first.notPutBack()).contains("contract C1");
+        assertThat(healthy.books()).isEqualTo(new ShardBooks(lost.history()).books());
+    }
+
+    @Test
+    void aRetirementStandsOverALaterEditOfItsContract() {
+        Desk lost = new ShardBooks(FIRST.history())
+                .save("ann", adjust("a1", "C0"))
+                .save("ann", pays(10_000))
+                .save("ann", RETIRE)
+                .desk();
+
+        ShardBooks first = new ShardBooks(FIRST.history())
+                .save("olga", contract("C0", "S0"))
+                .repair(lost);
+
+        assertThat(first.desk().ends().retired("C0")).isEqualTo(lost.ends().retired("C0"));
+        assertThat(first.books()).isEqualTo(new ShardBooks(lost.history()).books());
+    }
+
+    @Test
+    void aLostCorrectionOfAResultIsNamedIfTheContractHasRetiredSince() {
+        Desk shared = after(FIRST, pays(10_000));
+
+        assertThat(DeskRepair.of(after(shared, RETIRE), after(shared, pays(0))).toString())
+                .contains("Not put back: the later results of C0");
+        assertThat(DeskRepair.of(after(shared, RETIRE), after(shared, pays(10_000)))
+                        .toString())
+                .doesNotContain("Not put back");
+    }
+
+    @Test
+    void aNameIsFreedAgainAlthoughHistoryHasDroppedTheLinesAroundTheFork() {
+        ShardBooks healthy = new ShardBooks(FIRST.history()).save("olga", adjust("a1", "C0"));
+        Desk backup = healthy.save(Revision.UPKEEP, pays(10_000))
+                .save(Revision.UPKEEP, RETIRE)
+                .desk();
+        healthy.save(Revision.UPKEEP, new DeskChange.FreeNames(List.of("C0")));
+        for (int i = 0; i < DeskHistory.LINES_MAX; i++) {
+            healthy.save(Revision.UPKEEP, new DeskChange.Resolve(List.of()));
+        }
+        Map<String, Object> books = healthy.save("olga", contract("C0", "S1"))
+                .save("olga", adjust("a2", "C0"))
+                .books();
+
+        ShardBooks first = new ShardBooks(backup.history()).repair(healthy.desk());
+
+        assertThat(first.books()).isEqualTo(books);
+        assertThat(healthy.adopt(first.desk()).books()).isEqualTo(books);
+    }
+
+    @Test
+    void aSwitchThatWentOnAndOffInTheLostRevisionsStillEndsTheOrdersFromBefore() {
+        Desk on = after(FIRST, new DeskChange.SetKill(ANN, true));
+        Desk lost = on.after(Revision.following(on.version(), 0, "olga", 77, new DeskChange.SetKill(ANN, false)));
+
+        assertThat(DeskChanges.each(DeskRepair.of(FIRST, lost), DeskChange.MissedKill.class))
+                .containsExactly(new DeskChange.MissedKill(ANN, 77));
+        assertThat(repair(FIRST, lost).kills()).isEmpty();
     }
 
     @Test
@@ -155,6 +230,15 @@ class DeskRepairTest {
         Desk current = after(FIRST, contract("C1", "S1"));
 
         assertThatThrownBy(() -> after(current, DeskRepair.of(FIRST, current))).isInstanceOf(Refusal.class);
+    }
+
+    private static DeskChange adjust(String id, String contract) {
+        return new DeskChange.Adjust(
+                List.of(new Adjustment(id, "ann", contract, "A", 800_00, 2_500, 0, "", "olga", 0)));
+    }
+
+    private static DeskChange pays(int price) {
+        return new DeskChange.Resolve(List.of(new Payout("C0", Payout.ALL_VENUES, price, false, 0)));
     }
 
     private static Desk repair(Desk kept, Desk lost) {
