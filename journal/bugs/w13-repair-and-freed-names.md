@@ -1,0 +1,20 @@
+# The desk's repair dropped or doubled adjustments, and deleted live contracts
+
+**Found by** a model-run tester of restores.
+
+**How it showed.** Shard 0 alone was restored. A trader's retired profit went from $1,200 to $600 in one case, and from $600 to $1,200 in another. In a third, a live contract vanished with its position of 100. Each also hit a shard that had lost nothing, and the alert named nothing as missing.
+
+**Cause.** The repair merged contracts by name, and never freed one. So an old contract's adjustments came back as new, and a later contract of that name was taken for the retired one. It also skipped the adjustments of every retired contract, and gave up all contracts if one clashed.
+
+**Fix.**
+
+- `FreedNameRepair` first ends each contract that the lost branch has freed, with the adjustments and results that history has. Where history is abridged, the rows that have gone show which names were freed. A contract that shard 0 has freed since its restore does not come back.
+- A shard books a repair or a whole copy in steps (`DeskSteps`): adjustments, then the retirement, then the free name. That also mends a shard other than 0 that was restored alone.
+- A retirement stands over a later edit, since it has paid positions. A clash leaves out only its own contract, whose positions stay. The alert names each thing that is left out.
+- A switch that went on and off in the lost revisions ends the orders from before, on the shards that missed it.
+
+Giving each contract a stored identity would make this exact with no history. But the contracts of released folders have none, so the repair would need both ways.
+
+**Cost.** History keeps only the count of a large change once it is 64 revisions old. So a restored shard may not learn the last result of a contract that both retired and was freed after its backup, which takes a backup older than `retentionDays`. The alert then names that contract. It also names a lost adjustment whose id was booked again, with its terms, and a lost correction of a result on which the contract has since retired. Those are left to an operator.
+
+**Test.** `RandomRepairsTest` cuts random histories of every kind of change at every point, and fails if a kind is not drawn. `DeskRepairTest` has the clashes.
