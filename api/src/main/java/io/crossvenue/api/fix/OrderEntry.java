@@ -14,6 +14,7 @@ import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.OrderOptions;
 import io.crossvenue.core.order.OrderRef;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.router.call.Timing;
 import io.crossvenue.router.front.Front;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -134,7 +135,7 @@ final class OrderEntry {
                 .calls()
                 .call(
                         () -> epoch.call(current ->
-                                front.submit(key, terms, front.now().dated(date).in(current))),
+                                front.submit(key, terms, timing(front).in(current))),
                         this::accepted,
                         refusal -> {
                             Runnable rejectMessage = () -> refuse(
@@ -161,6 +162,11 @@ final class OrderEntry {
                                 lookUp(refusal, () -> refuse(terms, () -> reject(refusal)), rejectMessage);
                             }
                         });
+    }
+
+    private Timing timing(Front front) {
+        Timing timing = front.now().dated(date);
+        return origin.resent() ? timing.perhapsRepeated() : timing;
     }
 
     private boolean isPastDeadline(Terms terms) {

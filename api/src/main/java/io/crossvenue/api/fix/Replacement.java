@@ -70,7 +70,7 @@ final class Replacement {
             refuse(reported, refusal);
             return;
         }
-        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, false);
+        Timing timing = new Timing(dateAfter(order), lapsesMicros(), true, 0, null, origin.resent());
         sessionContext
                 .calls()
                 .change(

@@ -262,6 +262,8 @@ final class LedgerFront extends UnreliableFront {
             boolean changed = withName(key) == null;
             if (changed) {
                 apply(new SessionCommand.RaiseEpoch(timing.epoch()));
+                LastWord lastWord = new LastWord(timing.ageless(), clockMicros());
+                lastWord.checkName(ledger.cancels().ruledOut(), key);
                 apply(untagged(key, terms));
             }
             Order order = withName(key);
@@ -286,6 +288,7 @@ final class LedgerFront extends UnreliableFront {
                 throw new Refusal(Refusal.Kind.UNAVAILABLE, "no leader");
             }
             apply(new SessionCommand.RaiseEpoch(epoch));
+            apply(new CancelCommand.RuleOutName(key, epoch.session().senderCompId(), clockMicros()));
             if (historyLost && terms == null) {
                 throw new Refusal(Refusal.Kind.FORGOTTEN, "history was lost");
             } else if (own != null) {
@@ -341,6 +344,7 @@ final class LedgerFront extends UnreliableFront {
                     throw new Refusal(Refusal.Kind.CONFLICT, "amendId is already in use");
                 }
                 apply(new SessionCommand.RaiseEpoch(timing.epoch()));
+                lastWord.checkName(ledger.cancels().ruledOut(), order.keyOf(amendment));
                 lastWord.checkAmendment(order);
                 if (amendmentsOverLimit) {
                     Refusal refusal = new Refusal(Refusal.Kind.NOT_ALLOWED, "over the limit");

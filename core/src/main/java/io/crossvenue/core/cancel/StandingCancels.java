@@ -3,12 +3,14 @@ package io.crossvenue.core.cancel;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
 import java.util.List;
+import java.util.Objects;
 
 /** A ledger's bars, dismissed ids and leases. Only commands may change them. */
 public final class StandingCancels {
     private final CancelAllBars cancelAlls;
     private final IdBars ids;
     private final Leases leases;
+    private final RuledOutNames ruledOut;
     private DismissedIds dismissed;
 
     /** As a snapshot stores them. */
@@ -17,19 +19,26 @@ public final class StandingCancels {
             List<IdBars.Bar> ids,
             List<Lease> leases,
             DismissedIds dismissed,
-            List<FoldedCancels> folds) {
-        public static final State NONE = new State(List.of(), List.of(), List.of(), DismissedIds.NONE, List.of());
+            List<FoldedCancels> folds,
+            List<RuledOutNames.Answer> ruledOut) {
+        public static final State NONE =
+                new State(List.of(), List.of(), List.of(), DismissedIds.NONE, List.of(), List.of());
+
+        public State {
+            ruledOut = Objects.requireNonNullElse(ruledOut, List.of()); // Up to release 0.5.0 there were none.
+        }
     }
 
     public StandingCancels(State stored) {
         cancelAlls = new CancelAllBars(stored.cancelAlls, stored.folds);
         ids = new IdBars(stored.ids);
         leases = new Leases(stored.leases);
+        ruledOut = new RuledOutNames(stored.ruledOut);
         dismissed = stored.dismissed;
     }
 
     public State state() {
-        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed, cancelAlls.folds());
+        return new State(cancelAlls.all(), ids.all(), leases.all(), dismissed, cancelAlls.folds(), ruledOut.all());
     }
 
     public CancelAllBars cancelAlls() {
@@ -38,6 +47,10 @@ public final class StandingCancels {
 
     public IdBars ids() {
         return ids;
+    }
+
+    public RuledOutNames ruledOut() {
+        return ruledOut;
     }
 
     public Leases leases() {
@@ -62,7 +75,8 @@ public final class StandingCancels {
     /** Returns whether anything had had its time. */
     public boolean forgetOld(long atMicros) {
         boolean anyCancelAll = cancelAlls.forgetOld(atMicros);
-        return ids.forgetOld(atMicros) || anyCancelAll;
+        boolean anyName = ruledOut.forgetOld(atMicros);
+        return ids.forgetOld(atMicros) || anyCancelAll || anyName;
     }
 
     /** Throws a {@code Refusal} if a new order's id is barred or dismissed, or its lease is not live. Its date is for the leader to judge. */

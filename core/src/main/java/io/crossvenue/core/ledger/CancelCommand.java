@@ -34,6 +34,15 @@ public sealed interface CancelCommand extends Command {
         }
     }
 
+    /** A FIX engine is told that no order has this key, so nothing that the trader's other senders sent by this time may take it. */
+    record RuleOutName(OrderKey key, String senderCompId, long toldMicros) implements CancelCommand {
+        @Override
+        public boolean applyTo(Ledger ledger, long atMicros) {
+            ledger.cancels().ruledOut().add(key, senderCompId, toldMicros);
+            return true;
+        }
+    }
+
     /** No order has a key with one of these fingerprints, and none may enter until the shard has run for this long. See {@link DismissedIds}. */
     record DismissIds(List<Long> fingerprints, long forMicros) implements CancelCommand {
         @Override

@@ -50,6 +50,31 @@ class SessionEpochTest {
     }
 
     @Test
+    void whatOneEngineIsToldKeepsOutTheTradersOtherSendersUnderANewLeaderToo() {
+        OrderRef live = new OrderRef.ById(routers.rest("live").id());
+        long sentMicros = routers.world.wallMicros();
+        SessionEpoch backup = logOn("backup");
+        assertThat(routers.refusal(ruleOut(routers.follower(), backup, "a"))).isEqualTo(Kind.NEVER_ENTERED);
+        routers.leader().host.kill();
+        routers.awaitReady();
+
+        List<Function<Front, CompletableFuture<Front.Accepted>>> heldUp = List.of(
+                front -> submit(front, first, "a"),
+                front -> front.submit(key("a"), buy(100), front.now().decidedAt(sentMicros)));
+        heldUp.forEach(call -> assertThat(routers.refusal(routers.send(call))).isEqualTo(Kind.OVERTAKEN));
+        assertThat(routers.ask(front -> submit(front, first, "b")).changed()).isTrue();
+        assertThat(routers.ask(front -> submit(front, backup, "a")).changed()).isTrue();
+
+        routers.refusal(ruleOut(routers.leader(), backup, "g"));
+        assertThat(routers.refusal(routers.send(front -> front.amend(
+                        Routers.ANN,
+                        live,
+                        new Amendment("g", 500_00, 0),
+                        front.now().in(first)))))
+                .isEqualTo(Kind.OVERTAKEN);
+    }
+
+    @Test
     void anOrderThatEnteredIsFoundEvenInTheArchive() {
         String id = routers.ask(front -> submit(front, first, "a")).order().id();
         routers.runFor(5_000);

@@ -5,6 +5,7 @@ import io.crossvenue.core.Refusal;
 import io.crossvenue.core.Refusal.Kind;
 import io.crossvenue.core.RefusalCode;
 import io.crossvenue.core.cancel.CancelAllBars;
+import io.crossvenue.core.cancel.RuledOutNames;
 import io.crossvenue.core.desk.Desk;
 import io.crossvenue.core.desk.DeskChange;
 import io.crossvenue.core.desk.DeskRepair;
@@ -13,6 +14,7 @@ import io.crossvenue.core.desk.Revision;
 import io.crossvenue.core.order.Order;
 import io.crossvenue.core.order.OrderKey;
 import io.crossvenue.core.order.Terms;
+import io.crossvenue.core.session.SessionEpoch;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -75,6 +77,20 @@ public record LastWord(Timing timing, long nowMicros) {
             refuseIfOvertaken(latest, "cancel of all such orders");
         }
         checkAge();
+    }
+
+    /** For a new order's id, or an amendment's. */
+    public void checkName(RuledOutNames ruledOut, OrderKey name) {
+        SessionEpoch epoch = timing.epoch();
+        long micros = ruledOut.barredThroughMicros(
+                name, epoch == null ? null : epoch.session().senderCompId(), timing.mayRepeat());
+        if (micros == RuledOutNames.ANY_DATE) {
+            throw new Refusal(
+                    Kind.OVERTAKEN,
+                    "another of your SenderCompIDs has been told that no order has this ClOrdID; use a new one");
+        } else if (micros != 0) {
+            refuseIfOvertaken(compareStrictly(ChangeDate.at(micros)), "answer that no order has this id");
+        }
     }
 
     private Saved compareStrictly(ChangeDate saved) {

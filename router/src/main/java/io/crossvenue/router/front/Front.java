@@ -94,7 +94,8 @@ public interface Front {
 
     /**
      * Gives the order that has this ClOrdID, as its own, a replacement's or a cancel's. If there is none, it fails with
-     * {@code NEVER_ENTERED} once no call from an earlier epoch of the session can make an order or an amendment on that shard.
+     * {@code NEVER_ENTERED} once no call from an earlier epoch of the session can make an order or an amendment on that shard,
+     * and no earlier request from the trader's other senders can take the ClOrdID.
      *
      * @param terms of the order that is being rejected; null for any other request
      * @param own if given, it fails with {@code CONFLICT} instead while the trader may mean an open order by the ClOrdID

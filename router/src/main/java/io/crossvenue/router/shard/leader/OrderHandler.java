@@ -104,6 +104,7 @@ public final class OrderHandler {
                             LastWord lastWord = context.lastWord(caller);
                             deadline.requireNoLostRepeat(call.terms(), lastWord.timing());
                             lastWord.checkSubmit(ahead().cancels().cancelAlls(), key, call.terms());
+                            lastWord.checkName(ahead().cancels().ruledOut(), key);
                             budget.checkSubmit(ahead().orders());
                             budget.checkPosition(ahead().positions(), key);
                             return term.leader.submit(
@@ -147,6 +148,12 @@ public final class OrderHandler {
             } else {
                 deadline.requireNoLostNames();
             }
+            SessionEpoch asker =
+                    Objects.requireNonNull(caller.envelope().timing().epoch());
+            term.leader.propose(new CancelCommand.RuleOutName(
+                    call.key(),
+                    asker.session().senderCompId(),
+                    context.lastWord(caller).nowMicros()));
             if (call.own() != null) {
                 call.own().requireNoneMeant(ahead().orders(), call.key());
             }
@@ -248,6 +255,7 @@ public final class OrderHandler {
                     LastWord lastWord = context.lastWord(caller);
                     raiseEpoch(caller);
                     keepingRefusal(order, amendment, lastWord, () -> {
+                        lastWord.checkName(ahead().cancels().ruledOut(), order.keyOf(amendment));
                         lastWord.checkAmendment(order);
                         requireLogKeepsUp();
                         budget.checkAmendment(ahead().orders(), order);
